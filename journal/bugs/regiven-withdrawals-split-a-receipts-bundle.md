@@ -1,6 +1,6 @@
 # regiven-withdrawals-split-a-receipts-bundle
 
-**Fixed** up to 64 other orders. Past that, a refusal is **open**, and names its remedy. **Found by** an independent test of the fix for [withdrawals-lapse-after-loss](withdrawals-lapse-after-loss.md). After one restore, an exposure took 1,200 withdrawals, and the next took one more. A second restore lost both.
+**Fixed** in release 5.1 while up to 6,000 orders wait: see the last part. **Found by** an independent test of the fix for [withdrawals-lapse-after-loss](withdrawals-lapse-after-loss.md). After one restore, an exposure took 1,200 withdrawals, and the next took one more. A second restore lost both.
 The operator gave all the orders again, sorted by exposure. The resend with its receipt was then a 409 that asked for orders which the cluster had. No alert was wrong.
 
 **Cause.** A receipt named its oldest withdrawals by a count and a sum of hashes. A sum cannot tell which orders are strangers, so `RiderLabels.Bundle.findAmong` found only a run that lay side by side. The later exposure's order lay inside that run.
@@ -24,5 +24,18 @@ The operator gave all the orders again, sorted by exposure. The resend with its 
 | Take the oldest orders that wait, by count | The operator must then know the first order of giving, which is the first bug again |
 | Name the set by the XOR of its labels' SHA-256, in 64 buckets, and solve for it | It would find any subset among about 10,000, for 2,700 more characters. That moves the bound, and the sketch must stay beside it for old receipts and logs. It is the one to build if this is ever met |
 
-**Tests.** `BundleTest`, `EditionsTest.aReceiptFindsItsOrdersAmongOthers` and `itFindsThemAmongAnyNumberOnceJustTheyAreGivenOnceMore`. `aReceiptFindsItsOrdersAmongManyOthers` is expected to fail.
+**Tests.** `BundleTest`, `EditionsTest.aReceiptFindsItsOrdersAmongOthers` and `itFindsThemAmongAnyNumberOnceJustTheyAreGivenOnceMore`.
 `UploadReceiptTest` pins the new text of a bundle, which a separate program worked out.
+
+## Release 5.1
+
+**Fix.** The last option of the table is built, with 32 buckets (`SubsetKey`). A receipt with a bundle now has a key, which gives 256 linear equations for each bucket. They pick the bundle's orders out of any others, in any order, while up to 6,000 wait in all. The bundle's sum still has the last word.
+
+The key is no part of what a receipt names. It is given and used only at the feature level of corrections, since release 5.0 can neither parse nor use it. A repeat of an exposure that 5.0.0 saved gets the receipt with its key.
+
+**Cost.** Such a receipt is 1,371 characters longer. With 64 buckets, two of them would not fit in a request's line of 32 KiB.
+
+**What stays.** With over 64 strangers, a receipt of 5.0.0, or a pool of over 6,000 orders, may still get the refusal, whose remedy works. The second reader's proof that some bound must stay still holds.
+
+**Tests.** `EditionsTest.aReceiptFindsItsOrdersAmongManyOthers` was expected to fail. It now runs at the new level, passes, and also tries random subsets of 1,200 to 6,000 orders. `besideRelease50AReceiptHasNoKeyAndItsKeyIsNotUsed` shows the old refusal without the key.
+`LossSimulation` bounded a receipt at 13,200 characters. It now holds the text without the key to that bound, and the key to exactly its 1,371.

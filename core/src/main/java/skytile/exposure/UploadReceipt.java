@@ -18,6 +18,7 @@ import skytile.world.BadInput;
  * @param riders the {@link RiderLabels} of those that took effect with it
  * @param hasChecksum as in {@link Premises}
  * @param mayReplace as in {@link ExposureRecord}. Only a receipt with a checksum tells it
+ * @param key to the riders of its bundle. It only helps to find them, and release 5.0 knows none
  */
 public record UploadReceipt(
     long exposureId,
@@ -26,17 +27,40 @@ public record UploadReceipt(
     HistoryDigest past,
     List<String> riders,
     boolean hasChecksum,
-    boolean mayReplace) {
+    boolean mayReplace,
+    Optional<SubsetKey> key) {
   private static final String MAY_REPLACE = ".replacing";
   private static final Pattern TEXT =
       Pattern.compile(
           "r(?<recipe>[1-9]\\d{0,3})(?<checksum>-[0-9a-f]{8})?\\.(?<id>[1-9]\\d{0,10})"
-              + "\\.(?<content>[0-9a-f]{32})\\.(?<past>[0-9a-f]{32})(?<mark>\\.replacing)?(?<riders>.*)");
+              + "\\.(?<content>[0-9a-f]{32})\\.(?<past>[0-9a-f]{32})(?<mark>\\.replacing)?"
+              + "(?:\\.key~(?<key>"
+              + SubsetKey.TEXT
+              + "))?(?<riders>.*)");
 
   /** As release 4.0 gave it. */
   public UploadReceipt(
       long exposureId, int recipe, ContentHash content, HistoryDigest past, List<String> riders) {
     this(exposureId, recipe, content, past, riders, false, false);
+  }
+
+  public UploadReceipt(
+      long exposureId,
+      int recipe,
+      ContentHash content,
+      HistoryDigest past,
+      List<String> riders,
+      boolean hasChecksum,
+      boolean mayReplace) {
+    this(exposureId, recipe, content, past, riders, hasChecksum, mayReplace, Optional.empty());
+  }
+
+  /** The receipt of this exposure with its key, if it has a bundle. */
+  public UploadReceipt keyedFor(ExposureRecord saved) {
+    List<Rider> bundled = saved.riders().subList(0, RiderLabels.surplus(saved.riders()));
+    Optional<SubsetKey> own = Optional.of(bundled).filter(it -> !it.isEmpty()).map(SubsetKey::of);
+    return new UploadReceipt(
+        exposureId, recipe, content, past, riders, hasChecksum, mayReplace, own);
   }
 
   public static UploadReceipt of(ExposureRecord saved, HistoryDigest past) {
@@ -78,7 +102,8 @@ public record UploadReceipt(
             HistoryDigest.parse(parts.group("past")),
             riders,
             parts.group("checksum") != null,
-            parts.group("mark") != null);
+            parts.group("mark") != null,
+            Optional.ofNullable(parts.group("key")).map(SubsetKey::new));
     BadInput.require(receipt.toString().equals(text), refusal);
     return receipt;
   }
@@ -117,6 +142,7 @@ public record UploadReceipt(
     HexFormat hex = HexFormat.of();
     String tail =
         (mayReplace ? MAY_REPLACE : "")
+            + key.map(it -> ".key~" + it.text()).orElse("")
             + riders.stream().map(label -> "." + label).collect(Collectors.joining());
     // It covers what would pass with another value. The rest is held against the upload's own.
     byte[] chosen = (recipe + tail).getBytes(StandardCharsets.US_ASCII);

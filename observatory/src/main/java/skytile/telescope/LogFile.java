@@ -11,6 +11,7 @@ import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -21,10 +22,14 @@ import skytile.world.FolderDisk;
  * A sender's log, to which lines are only added. Each ends with a word for its kind, so one that is
  * torn, or that another release wrote, matches no pattern and is passed over.
  */
-record LogFile(Path file) {
+record LogFile(Path file, Optional<SpareLog> spare) {
   static final String NAME = "(?<name>(?:[^%\\s]|%[0-9A-F]{2})++)";
   static final String ID = " (?<id>[0-9]{1,11})";
   static final String MJD = " (?<mjd>[0-9]+\\.[0-9]+)";
+
+  LogFile(Path file) {
+    this(file, Optional.empty());
+  }
 
   /** This also shows at once if the file cannot be written. */
   List<String> open() throws IOException {
@@ -34,12 +39,22 @@ record LogFile(Path file) {
 
   /** Returns once the lines are on the disk. The first line end closes a line that was torn. */
   void append(String lines) throws IOException {
+    if (spare.isPresent()) {
+      spare.get().even();
+    }
+    String text = "\n" + lines.stripTrailing();
     boolean isNew = !Files.exists(file);
-    Files.writeString(file, "\n" + lines.stripTrailing(), CREATE, APPEND);
+    Files.writeString(file, text, CREATE, APPEND);
     FolderDisk.sync(file);
     if (isNew) {
       FolderDisk.sync(FileNames.folderOf(file));
     }
+    spare.ifPresent(it -> it.append(text));
+  }
+
+  /** All its copies, for a message. */
+  String names() {
+    return file + spare.map(it -> " and its spare " + it.file()).orElse("");
   }
 
   static String line(String name, Object... words) {

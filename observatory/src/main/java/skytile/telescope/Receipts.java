@@ -27,8 +27,6 @@ import skytile.client.Client;
 import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.exposure.Chips;
-import skytile.exposure.Column;
-import skytile.exposure.Rider;
 
 /**
  * What a sender knows to have been saved under each id. It outlasts a cluster that loses those
@@ -82,8 +80,11 @@ public final class Receipts {
 
   /** Those of this cluster in a log. */
   public static Receipts in(Path file, Client.Status cluster) throws IOException {
-    Receipts receipts =
-        new Receipts(Optional.of(new LogFile(file)), ClusterHistory.in(cluster.json()));
+    return in(new LogFile(file), cluster);
+  }
+
+  static Receipts in(LogFile log, Client.Status cluster) throws IOException {
+    Receipts receipts = new Receipts(Optional.of(log), ClusterHistory.in(cluster.json()));
     receipts.load();
     return receipts;
   }
@@ -295,16 +296,6 @@ public final class Receipts {
     return of(id, mjd).flatMap(Sent::receipt);
   }
 
-  /** The columns that took effect with an exposure, if its receipt is known. */
-  Optional<List<Column>> newColumns(long id, double mjd) {
-    return receiptOf(id, mjd)
-        .map(
-            receipt ->
-                Stream.of(receipt.split("\\.", -1))
-                    .flatMap(part -> Rider.NewColumn.in(part).stream())
-                    .toList());
-  }
-
   /** Notes an exposure that was acknowledged, until the next {@link #sync}. */
   public void add(String name, Upload upload, Outcome.Saved saved) {
     add(name, upload, saved, Optional.empty());
@@ -407,7 +398,7 @@ public final class Receipts {
             it ->
                 ("%nTo issue other alerts under the same ids, which stops subscribers and mirrors"
                         + " that have the old ones, delete %s and start again.")
-                    .formatted(it.file()))
+                    .formatted(it.names()))
         .orElse("");
   }
 }

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import skytile.client.Client;
 import skytile.exposure.Column;
+import skytile.exposure.Rider;
 import skytile.table.UnitsHistory;
 import skytile.telescope.Numbering.Step;
 
@@ -102,8 +103,8 @@ public record SurveyColumns(List<Column> all, List<Long> firstIds, UnitsHistory 
   }
 
   /** Those that this exposure gets if it is the next to be saved. */
-  public List<Column> ofNext(long exposureId, double mjd, Receipts receipts) {
-    return after(ofSaved(exposureId), receipts.newColumns(exposureId, mjd));
+  public List<Column> ofNext(long exposureId, Optional<String> receipt) {
+    return after(ofSaved(exposureId), receipt);
   }
 
   Map<SpooledExposure, List<Column>> ofEach(Numbering plan, Receipts receipts) {
@@ -111,14 +112,19 @@ public record SurveyColumns(List<Column> all, List<Long> firstIds, UnitsHistory 
     plan.repeats().forEach(step -> columns.put(step.group(), ofSaved(step.id())));
     List<Column> counted = ofSaved(Long.MAX_VALUE);
     for (Step step : plan.fresh()) {
-      counted = after(counted, receipts.newColumns(step.id(), step.group().stamp.mjd()));
+      counted = after(counted, receipts.receiptOf(step.id(), step.group().stamp.mjd()));
       columns.put(step.group(), counted);
     }
     return columns;
   }
 
   /** A lost exposure gains just those that its receipt names, and a new one all that wait. */
-  private List<Column> after(List<Column> before, Optional<List<Column>> inReceipt) {
-    return Stream.concat(before.stream(), inReceipt.orElse(all).stream()).distinct().toList();
+  private List<Column> after(List<Column> before, Optional<String> receipt) {
+    Stream<Column> gained =
+        receipt.isEmpty()
+            ? all.stream()
+            : Stream.of(receipt.get().split("\\.", -1))
+                .flatMap(part -> Rider.NewColumn.in(part).stream());
+    return Stream.concat(before.stream(), gained).distinct().toList();
   }
 }

@@ -35,7 +35,7 @@ public final class Watcher implements AutoCloseable {
   private record Failure(List<Object> look, long nanos) {}
 
   private final Path folder;
-  private final Path log;
+  private final LogFile log;
   private final LongSupplier nanoTime;
   private final Connection connection;
   private final IngestOutput output;
@@ -79,8 +79,21 @@ public final class Watcher implements AutoCloseable {
       Connection connection,
       IngestOutput output)
       throws IOException {
+    this(folder, log, Optional.empty(), settings, nanoTime, connection, output);
+  }
+
+  /** The same with a file outside the folder, in which it keeps a copy of the log. */
+  public Watcher(
+      Path folder,
+      Path log,
+      Optional<Path> spareLog,
+      IngestSettings settings,
+      LongSupplier nanoTime,
+      Connection connection,
+      IngestOutput output)
+      throws IOException {
     this.folder = folder;
-    this.log = log;
+    this.log = new LogFile(log, spareLog.map(it -> new SpareLog(it, log)));
     this.nanoTime = nanoTime;
     this.connection = connection;
     this.output = output;
@@ -89,7 +102,7 @@ public final class Watcher implements AutoCloseable {
     attendance = new Attendance(folder);
     exposures = new WatchedExposures(settings, attendance, report, output);
     reviewedNanos = nanoTime.getAsLong();
-    new LogFile(log).append("");
+    this.log.append("");
   }
 
   WatcherReport report() {

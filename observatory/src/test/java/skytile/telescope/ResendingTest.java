@@ -11,12 +11,15 @@ import static skytile.telescope.WatchRig.table;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.ContentHash;
+import skytile.table.SurveyUnits;
+import skytile.table.UnitsHistory;
 import skytile.world.Await;
 
 /** After a loss, files that are as they were go again by themselves, and nothing else does. */
@@ -228,6 +231,112 @@ class ResendingTest extends WatchedInbox {
     rig.restoreTo(1);
     rig.restart();
     assertThat(rig.settle()).as(rig.output()).containsExactly(1, -5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anExposureThatWasGivenUpDoesNotShutOutTheLostOnes(boolean clusterKnows) throws Exception {
+    observe(1, 4);
+    write(inbox, "e3.csv", table(3, 3, 0));
+    manifest(inbox, "e3", "exposure 3\\nprevious 1", "e3.csv");
+    assertThat(rig.settle()).containsExactly(1, 3, 4);
+    observe(2);
+    rig.restoreTo(1);
+    if (clusterKnows) {
+      rig.fork();
+      rig.awaitsReopen = false;
+    }
+    assertThatThrownBy(() -> rig.ingest(inbox.resolve("e2.csv")))
+        .hasMessageContaining("exposure 2 was given up");
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 3, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLostExposureIsKnownInAnotherTimeScale(boolean wasSavedInUtc) throws Exception {
+    UnitsHistory utc = UnitsHistory.NONE.then(SurveyUnits.parse("mjd=UTC"));
+    rig.units = wasSavedInUtc ? utc : UnitsHistory.NONE;
+    observe(1, 2);
+    assertThat(rig.settle()).hasSize(2);
+    List<ContentHash> before = hashes();
+    rig.units = wasSavedInUtc ? UnitsHistory.NONE : utc;
+    rig.restoreTo(1);
+    rig.fork();
+    rig.awaitsReopen = false;
+    if (wasSavedInUtc) {
+      assertThat(rig.settle()).hasSize(1);
+      assertThat(lastHold()).contains("has lost exposure 2", "skytile units");
+      rig.units = utc;
+    }
+    rig.settle();
+    assertThat(hashes()).as(rig.output()).isEqualTo(before);
+  }
+
+  @Test
+  void inASurveyInUtcAnExposureThatIsSealedAgainHoldsNothingUp() throws Exception {
+    rig.units = UnitsHistory.NONE.then(SurveyUnits.parse("mjd=UTC"));
+    observe(1);
+    assertThat(rig.settle()).hasSize(1);
+    writeSealed(inbox, "e1.csv", table(1, 1, 7));
+    observe(2);
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+  }
+
+  @Test
+  void aNewExposureUnderALostIdGetsEveryCheck() throws Exception {
+    observe(1, 2);
+    assertThat(rig.settle()).hasSize(2);
+    rig.restoreTo(1);
+    rig.fork();
+    rig.awaitsReopen = false;
+    writeSealed(inbox, "e2.csv", "# fluxes are in uJy\n" + table(2, 9, 0));
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(lastHold()).contains("holding the queue at e2.csv", "uJy");
+  }
+
+  @Test
+  void receiptsOutliveAPromotionThatLostTheSurveysId() throws Exception {
+    rig.foundAnew();
+    observe(1, 2);
+    assertThat(rig.settle()).hasSize(2);
+    String founding = rig.timelines.getFirst().id();
+    rig.restoreTo(1);
+    rig.timelines.set(0, new ClusterHistory.Timeline(ClusterHistory.UNNAMED, 0));
+    rig.causeOfForks = "promotion";
+    rig.fork();
+    assertThat(rig.settle()).as("before any reopening").containsExactly(1, 2);
+
+    Path another = write(dir, "another", "ff ff timeline\n");
+    rig.timelines.add(1, new ClusterHistory.Timeline(founding, 0));
+    assertThat(Receipts.formerLogAmong(List.of(another, rig.log), rig.status())).contains(rig.log);
+  }
+
+  @Test
+  void receiptsOutliveWhateverClearsTheFolder() throws Exception {
+    rig.spareLog = Optional.of(dir.resolve("spare"));
+    for (int id = 1; id <= 3; id++) {
+      rig.restart();
+      observe(id);
+      assertThat(rig.settle()).hasSize(id);
+      Files.delete(rig.log);
+      if (id == 2) {
+        Files.writeString(rig.log, "\nanother sender's line");
+      }
+    }
+    rig.restoreTo(0);
+    rig.fork();
+    rig.restart();
+    assertThat(rig.settle()).as("before any reopening").containsExactly(1, 2, 3);
+    assertThat(rig.log).content().containsOnlyOnce("another sender's line");
+    assertThat(rig.log).hasSameBinaryContentAs(dir.resolve("spare"));
+  }
+
+  @Test
+  void aSpareThatCannotBeWrittenStopsNothing() throws Exception {
+    rig.spareLog = Optional.of(dir.resolve("absent/spare"));
+    rig.restart();
+    observe(1, 2);
+    assertThat(rig.settle()).containsExactly(1, 2);
   }
 
   @Test

@@ -32,6 +32,7 @@ import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.Heading;
 import skytile.table.Mapping;
+import skytile.table.UnitsHistory;
 import skytile.table.input.UploadFormat;
 import skytile.table.input.UploadReader;
 
@@ -42,6 +43,7 @@ final class WatchRig implements AutoCloseable {
 
   final NavigableMap<Long, Exposure> saved = new ConcurrentSkipListMap<>();
   final Path log;
+  Optional<Path> spareLog = Optional.empty();
   BitSet chips = new BitSet();
   Set<IngestSettings.Option> options = Set.of();
 
@@ -49,6 +51,8 @@ final class WatchRig implements AutoCloseable {
   volatile int refusal;
 
   volatile long skipped = -1;
+  volatile UnitsHistory units = UnitsHistory.NONE;
+  volatile String causeOfForks = "restore";
   volatile boolean awaitsReopen;
   final List<ClusterHistory.Timeline> timelines =
       new CopyOnWriteArrayList<>(List.of(new ClusterHistory.Timeline(ClusterHistory.UNNAMED, 0)));
@@ -87,6 +91,7 @@ final class WatchRig implements AutoCloseable {
         new Watcher(
             inbox,
             log,
+            spareLog,
             settings(),
             nanos::get,
             connection,
@@ -107,6 +112,10 @@ final class WatchRig implements AutoCloseable {
         Duration.ofMinutes(1),
         status -> Receipts.in(log, status),
         new IngestOutput(new PrintWriter(output), new PrintWriter(output)));
+  }
+
+  Client.Status status() throws InterruptedException {
+    return connection.get().status();
   }
 
   Watcher watcher() {
@@ -183,7 +192,7 @@ final class WatchRig implements AutoCloseable {
               .filter(each -> each.mjd() >= fromMjd && each.mjd() <= untilMjd);
       reply(exchange, 200, Map.of("exposures", tail.map(WatchRig::entry).toList()));
     } else if (path.equals("/v1/columns")) {
-      reply(exchange, 200, Map.of("columns", List.of()));
+      reply(exchange, 200, Map.of("columns", List.of(), "units", units));
     } else if (path.equals("/v1/skips")) {
       var skips =
           Stream.of(skipped)
@@ -231,7 +240,7 @@ final class WatchRig implements AutoCloseable {
   private List<Object> listedTimelines() {
     return timelines.stream()
         .<Object>map(
-            it -> Map.of("id", it.id(), "forkedAfter", it.forkedAfter(), "cause", "restore"))
+            it -> Map.of("id", it.id(), "forkedAfter", it.forkedAfter(), "cause", causeOfForks))
         .toList();
   }
 

@@ -245,8 +245,11 @@ final class LossSimulation {
 
   private ExposureRecord keep(Exposure table, UploadReceipt receipt) {
     ExposureRecord row = operator.rows().getLast();
-    assertThat(UploadReceipt.of(row)).contains(receipt);
-    assertThat(receipt.toString().length()).isLessThan(13_200);
+    UploadReceipt plain = UploadReceipt.of(row).orElseThrow();
+    assertThat(receipt).isEqualTo(plain.keyedFor(row));
+    assertThat(plain.toString().length()).isLessThan(13_200);
+    assertThat(receipt.toString().length() - plain.toString().length())
+        .isEqualTo(RiderLabels.surplus(row.riders()) > 0 ? 1371 : 0);
     if (RiderLabels.surplus(row.riders()) > 0) {
       met.add(Met.BUNDLE);
     }
@@ -308,7 +311,7 @@ final class LossSimulation {
     isClosed = !isReopened;
     began();
     assertThat(operator.rows())
-        .map(row -> UploadReceipt.of(row).orElseThrow())
+        .map(row -> UploadReceipt.of(row).orElseThrow().keyedFor(row))
         .isEqualTo(model.saved.stream().map(Issued::receipt).toList());
   }
 

@@ -33,6 +33,7 @@ import skytile.save.ledger.LoggedDeclaration;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.RowQuery;
 import skytile.save.ledger.SurveyDeclarations;
+import skytile.save.ledger.SurveyTimeline;
 import skytile.save.register.RegisterStore;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
@@ -154,6 +155,24 @@ class MirrorOrdersTest {
 
     assertThatThrownBy(this::promoted).hasMessageContaining("--despite-damage");
     assertThat(settlement().run(() -> {}).outlook().edition()).isEqualTo(edition);
+  }
+
+  @Test
+  void withoutItsOutlookItStillNamesTheTimelinesOfItsFirstAndLastRows() {
+    RegisterStore register = register(mirror.registerDisk());
+    mirror.kill();
+    List<DecidedExposure> rows = register.exposures(RowQuery.between(0, Long.MAX_VALUE, EXPOSURES));
+    DecidedExposure last = rows.getLast();
+    register.cutAfter(rows.get(EXPOSURES - 2).id());
+    register.appendSynced(
+        List.of(
+            RegisterRow.bare(
+                new DecidedExposure(last.exposure().savedIn(77), last.digest()), true)));
+    FILES.forEach(mirror.registerDisk()::delete);
+
+    assertThat(settlement().run(() -> {}).outlook().timelines().all())
+        .extracting(SurveyTimeline::id)
+        .containsExactly(0L, rows.getFirst().exposure().timeline(), 77L);
   }
 
   @Test

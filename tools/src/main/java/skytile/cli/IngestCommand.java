@@ -129,7 +129,14 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
     Path log = sentLog.given().orElse(folder.resolve(".skytile-sent"));
     try (Connection connection = new Connection(cluster::client);
         Watcher watcher =
-            new Watcher(folder, log, settings, System::nanoTime, connection, output)) {
+            new Watcher(
+                folder,
+                log,
+                sentLog.spareFor(folder),
+                settings,
+                System::nanoTime,
+                connection,
+                output)) {
       if (metrics != null) {
         WatcherMetrics.serve(metrics, watcher);
       }

@@ -1,11 +1,14 @@
 package skytile.cli;
 
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -14,6 +17,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import skytile.client.Client;
 import skytile.client.Outcome;
+import skytile.client.Reply;
 import skytile.client.Upload;
 import skytile.exposure.Column;
 import skytile.exposure.ContentHash;
@@ -134,28 +138,58 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
     return new BadInput(refusal);
   }
 
+  /** The cluster's own record of what it cut off stands in for a receipt that the log lacks. */
   private Outcome.Saved send(Client client, Exposure rows, Receipts receipts, Path file)
+      throws IOException, InterruptedException {
+    Optional<String> logged = receipts.receiptOf(rows.id(), rows.mjd());
+    Optional<String> ofCut =
+        logged.isPresent() ? Optional.empty() : receiptOfCut(client, rows.id());
+    if (ofCut.isEmpty()) {
+      return send(client, rows, receipts, logged, file);
+    }
+    try {
+      return send(client, rows, receipts, ofCut, file);
+    } catch (BadInput refusal) {
+      if (jump) {
+        return send(client, rows, receipts, Optional.empty(), file);
+      }
+      throw new BadInput(
+          "%s%nIf it may get other alert bytes than before it was cut off, run 'skytile reopen' and add --jump"
+              .formatted(refusal.getMessage()));
+    }
+  }
+
+  /** A node of release 5.0 lacks the route. */
+  private static Optional<String> receiptOfCut(Client client, long id) throws InterruptedException {
+    Reply reply = client.getWithToken("/v1/exposures/" + id + "/cut", PATIENCE);
+    return reply.status() == HTTP_NOT_FOUND
+        ? Optional.empty()
+        : Optional.ofNullable(reply.succeeded().json().path("receipt").textValue());
+  }
+
+  private Outcome.Saved send(
+      Client client, Exposure rows, Receipts receipts, Optional<String> receipt, Path file)
       throws IOException, InterruptedException {
     long id = rows.id();
     long lastSaved = client.status().lastSaved();
     long previous = allowGaps ? Math.min(id - 1, lastSaved) : id - 1;
     SurveyColumns declared = SurveyColumns.of(client);
-    List<Column> columns =
-        id <= lastSaved ? declared.ofSaved(id) : declared.ofNext(id, rows.mjd(), receipts);
+    List<Column> columns = id <= lastSaved ? declared.ofSaved(id) : declared.ofNext(id, receipt);
     BadInput.require(
         rows.extras().fit(columns),
         ("exposure %s has values in columns that do not count for it here. Send any earlier"
                 + " exposures, and declare the lost columns again, in the same order")
             .formatted(id));
     SurveyCamera camera = SurveyCamera.of(client);
-    Upload upload =
+    Upload whole =
         camera.whole(receipts.attach(Uploads.checked(rows, columns, camera.coverage()), previous));
+    Upload upload = receipt.map(it -> whole.with("receipt", it)).orElse(whole);
     Outcome outcome = Reopening.waitOut(client::save, upload, PATIENCE, err()::println);
     // Its time and id were admitted once, so only other bytes need the operator's word.
     if (outcome instanceof Outcome.Refused refused
         && !refused.awaitsReopen()
         && (jump
-            || receipts.receiptOf(id, rows.mjd()).isPresent()
+            || receipt.isPresent()
             || !refused.message().contains(EarlierRelease.OTHER_BYTES))) {
       outcome =
           Reopening.waitOut(client::save, upload.with("jump", true), PATIENCE, err()::println);
@@ -173,7 +207,13 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
                   .formatted(id, early.lastSaved()));
       case Outcome.Refused refused ->
           throw new BadInput(
-              "exposure " + id + " was refused: " + receipts.withRemedy(refused).message());
+              "exposure %s was refused: %s"
+                  .formatted(
+                      id,
+                      (receipt.equals(receipts.receiptOf(id, rows.mjd()))
+                              ? receipts.withRemedy(refused)
+                              : refused)
+                          .message()));
       case Outcome.Backlogged _, Outcome.Unknown _ ->
           throw new Unavailable("the cluster did not take exposure " + id + "; run this again");
     };

@@ -52,7 +52,7 @@ final class SentLogOption {
     String survey =
         Receipts.surveyOf(status)
             .orElse(UUID.nameUUIDFromBytes(address.getBytes(UTF_8)).toString());
-    Path folder = folder(dir);
+    Path folder = stateFolder().or(() -> dir).orElse(Path.of(""));
     return Receipts.in(
         Receipts.formerLogAmong(logsIn(folder), status).orElse(folder.resolve(PREFIX + survey)),
         status);
@@ -68,8 +68,17 @@ final class SentLogOption {
         .toList();
   }
 
+  /** Where a watcher keeps a copy of the log that lies in its folder. */
+  Optional<Path> spareFor(Path folder) {
+    UUID name =
+        UUID.nameUUIDFromBytes(folder.toAbsolutePath().normalize().toString().getBytes(UTF_8));
+    return file == null
+        ? stateFolder().map(it -> it.resolve(".skytile-spare-" + name))
+        : Optional.empty();
+  }
+
   /** A service's account may have no home. */
-  private static Path folder(Optional<Path> dir) {
+  private static Optional<Path> stateFolder() {
     Path state =
         variable("XDG_STATE_HOME")
             .orElse(
@@ -79,7 +88,7 @@ final class SentLogOption {
             .resolve("skytile");
     boolean exists =
         Files.isDirectory(state) || state.toFile().mkdirs() || Files.isDirectory(state);
-    return exists && Files.isWritable(state) ? state : dir.orElse(Path.of(""));
+    return Optional.of(state).filter(it -> exists && Files.isWritable(it));
   }
 
   private static Optional<Path> variable(String name) {

@@ -243,6 +243,18 @@ class ChipManifestsEndToEndTest {
   }
 
   @Test
+  void aSkippedRowOfNoChipLeavesNoLimitsAndStopsNoCameraWithCoverage() throws Exception {
+    succeeds("camera", "--chips=0", "--coverage", "--dir", home);
+    write(inbox, "e1.csv", "chip," + HEADER + "0,1,60001,r,1,1,1,1\n-1,1,60001,r,2,1,1,1\n");
+    write(inbox, "e1-coverage.csv", WatchRig.COVERAGE);
+    manifest(inbox, "e1", "exposure 1", "*.csv");
+    succeeds("ingest", inbox, "--skip-bad-rows", "--dir", home);
+    assertThat(client.exposures(1)).containsExactly(saved(1, 1));
+    Await.until("its alerts", () -> client.status().lastPublished() == 1);
+    assertThat(client.json("/v1/coverage?ra=2&dec=1").required("visits")).isEmpty();
+  }
+
+  @Test
   void theCameraOutranksAManifestOfTheWhole() throws Exception {
     succeeds("camera", "--chips=0-2", "--dir", home);
     for (int chip = 0; chip < 2; chip++) {

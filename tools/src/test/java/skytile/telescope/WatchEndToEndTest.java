@@ -115,7 +115,7 @@ class WatchEndToEndTest {
     watcher.destroyForcibly().waitFor();
     Files.delete(inbox.resolve(".skytile-sent"));
     writeWithoutIds(51, 51);
-    startWatcher();
+    startWatcher(withNoSpare());
     awaitOutput("n51.csv: saved 1 exposure (id 51)");
     List<SavedExposure> all = client.exposures(1);
     assertThat(all)
@@ -188,7 +188,7 @@ class WatchEndToEndTest {
     watcher.destroyForcibly().waitFor();
     Files.delete(inbox.resolve(".skytile-sent"));
     writeWithoutIds(44, 44);
-    startWatcher();
+    startWatcher(withNoSpare());
     awaitOutput("n44.csv: saved 1 exposure (id 44)");
     cluster.wipe(0);
     cluster.reboot(0);
@@ -316,6 +316,10 @@ class WatchEndToEndTest {
 
   private static SavedExposure saved(long id, int detections) {
     return new SavedExposure(id, 60_000.0 + id, "r", detections);
+  }
+
+  private String withNoSpare() {
+    return "--sent-log=" + inbox.resolve(".skytile-sent");
   }
 
   private void startWatcher(String... options) throws IOException {

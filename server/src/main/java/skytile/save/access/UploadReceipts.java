@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.Timeouts;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
@@ -102,7 +103,7 @@ final class UploadReceipts {
         .thenCompose(
             saved -> {
               if (saved.isEmpty() || saved.get().premises().isPresent()) {
-                return completedFuture(saved.flatMap(UploadReceipt::of));
+                return completedFuture(saved.flatMap(this::receiptOf));
               }
               // Release 1 wrote its own recipe into rows that a later release may yet decide.
               CompletableFuture<Optional<ExposureRecord>> settled =
@@ -113,6 +114,11 @@ final class UploadReceipts {
                   digestAsOf(id - 1, WAITS_FOR_DECISION),
                   (row, past) -> row.map(it -> UploadReceipt.of(it, past)));
             });
+  }
+
+  private Optional<UploadReceipt> receiptOf(ExposureRecord saved) {
+    boolean knowsKeys = ledger.map().filter(it -> it.has(FeatureLevel.CORRECTIONS)).isPresent();
+    return UploadReceipt.of(saved).map(it -> knowsKeys ? it.keyedFor(saved) : it);
   }
 
   private CompletableFuture<Optional<ExposureRecord>> row(long id) {

@@ -14,7 +14,7 @@ import skytile.wire.Tag;
 /**
  * Release 4's record of losses. It changes only until the log's first timeline begins: in a replay
  * of old entries, and while a member runs release 4.1. Whether such an entry took effect depends on
- * it, so its rules can never change.
+ * it, so its rules can never change. From release 5.1 on it also keeps the rows of later cuts.
  */
 final class EarlierLosses {
   /**
@@ -95,8 +95,12 @@ final class EarlierLosses {
   void cut(long lastSaved, List<ExposureRecord> rows) {
     cutOff = Math.max(cutOff, lastSaved);
     if (hasRecovery.getAsBoolean()) {
-      rows.forEach(row -> cutRows.put(row.id(), row));
+      keep(rows);
     }
+  }
+
+  void keep(List<ExposureRecord> cut) {
+    cut.forEach(row -> cutRows.put(row.id(), row));
   }
 
   void saved(long exposureId) {

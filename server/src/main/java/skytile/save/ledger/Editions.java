@@ -14,6 +14,7 @@ import skytile.exposure.HistoryDigest;
 import skytile.exposure.Premises;
 import skytile.exposure.Rider;
 import skytile.exposure.RiderLabels;
+import skytile.exposure.SubsetKey;
 import skytile.exposure.UploadReceipt;
 
 /**
@@ -30,9 +31,15 @@ final class Editions {
   private final WaitingRiders riders;
   private final EarlierLosses losses;
   private final BooleanSupplier hasRecovery;
+  private final BooleanSupplier hasCorrections;
 
   Editions(
-      Register register, WaitingRiders riders, EarlierLosses losses, BooleanSupplier hasRecovery) {
+      Register register,
+      WaitingRiders riders,
+      EarlierLosses losses,
+      BooleanSupplier hasRecovery,
+      BooleanSupplier hasCorrections) {
+    this.hasCorrections = hasCorrections;
     this.register = register;
     this.riders = riders;
     this.losses = losses;
@@ -100,6 +107,17 @@ final class Editions {
         .or(() -> hasRecovery.getAsBoolean() ? lostId(save, past, recipe) : Optional.empty());
   }
 
+  /** Whether only what release 4 lost may have been saved since, so that more of it may follow. */
+  boolean mayRetraceALoss() {
+    return hasCorrections.getAsBoolean() && losses.mayBeRetraced(register.last());
+  }
+
+  /** As a sender gets it. */
+  Optional<UploadReceipt> receiptOf(ExposureRecord saved) {
+    return UploadReceipt.of(saved)
+        .map(it -> hasCorrections.getAsBoolean() ? it.keyedFor(saved) : it);
+  }
+
   /** After the first exposure that is saved all the same, the history is another anyway. */
   private Optional<String> lostId(Command.Save save, HistoryDigest past, int recipe) {
     long id = save.exposure().id();
@@ -138,8 +156,14 @@ final class Editions {
     if (hasRecovery.getAsBoolean() && !named.isEmpty()) {
       String first = receipt.riders().getFirst();
       due.values().removeIf(Rider.NewColumn.class::isInstance);
+      List<Rider> rest = List.copyOf(due.values());
+      Optional<SubsetKey> key = receipt.key().filter(_ -> hasCorrections.getAsBoolean());
       RiderLabels.Bundle.in(first)
-          .flatMap(bundle -> bundle.findAmong(List.copyOf(due.values())))
+          .flatMap(
+              bundle ->
+                  bundle
+                      .findAmong(rest)
+                      .or(() -> key.flatMap(it -> it.pick(rest)).flatMap(bundle::findAmong)))
           .ifPresent(found -> named.put(first, found));
     }
     return named;

@@ -70,7 +70,9 @@ public final class Ledger {
   private final WaitingRiders riders =
       new WaitingRiders(
           register, () -> (hasRecovery() && !losses.known().isEmpty()) || timelines().hasForked());
-  private final Editions editions = new Editions(register, riders, losses, this::hasRecovery);
+  private final Editions editions =
+      new Editions(
+          register, riders, losses, this::hasRecovery, () -> has(FeatureLevel.CORRECTIONS));
   private final RequestIds requests = new RequestIds();
   private final Notices notices = new Notices();
   private final CoordinatorState consumers = new CoordinatorState();
@@ -397,12 +399,21 @@ public final class Ledger {
 
   /** Why the next upload needs its receipt. A sender is told this before any need to jump. */
   private Optional<Admission> mayTakeLostId(Command.Save save, HistoryDigest past) {
-    if (forks.isEmpty()) {
+    // An upgrade closes nothing, so it must not end release 4's guard of the ids that it lost.
+    if (forks.isEmpty() || (!timelines().hasOrderedFork() && editions.mayRetraceALoss())) {
       return editions.earlierRefusal(save, past, recipe()).map(Admission.Conflict::new);
     }
     return timelines().awaitsReopen() && save.given().receipt().isEmpty()
         ? Optional.of(new Admission.AwaitsReopen(timelines().current().forkedAfter()))
         : Optional.empty();
+  }
+
+  /** That of the exposure which had this id until a cut, unless another has been saved since. */
+  Optional<UploadReceipt> receiptOfCut(long exposureId) {
+    return losses
+        .cutRow(exposureId)
+        .filter(_ -> exposureId > lastSaved())
+        .flatMap(editions::receiptOf);
   }
 
   boolean wasSavedBy(long exposureId, long requestId) {
@@ -415,7 +426,7 @@ public final class Ledger {
 
   private Admission repeat(ExposureRecord sent, ExposureRecord saved) {
     return saved.hash().equals(sent.hash())
-        ? new Admission.AlreadySaved(UploadReceipt.of(saved), requests.of(saved.id()))
+        ? new Admission.AlreadySaved(editions.receiptOf(saved), requests.of(saved.id()))
         : new Admission.Conflict(
             "exposure %s is already saved, with other content; the next id is %s"
                 .formatted(sent.id(), lastSaved() + 1));
@@ -659,6 +670,8 @@ public final class Ledger {
       firstCutOff = register.between(cut.lastKept(), lastSaved(), 1).getFirst().id();
       if (has(FeatureLevel.EDITIONS) && forks.isEmpty()) {
         losses.cut(lastSaved(), register.between(cut.lastKept(), lastSaved(), Integer.MAX_VALUE));
+      } else if (has(FeatureLevel.CORRECTIONS)) {
+        losses.keep(register.between(cut.lastKept(), lastSaved(), Integer.MAX_VALUE));
       }
       List<Rider> stranded =
           register.riders().stream()

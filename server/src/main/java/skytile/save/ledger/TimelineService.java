@@ -9,6 +9,7 @@ import skytile.cluster.FeatureLevel;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Timeouts;
+import skytile.exposure.UploadReceipt;
 import skytile.save.log.ReplicatedLog;
 import skytile.world.Futures;
 import skytile.world.World;
@@ -20,6 +21,9 @@ public final class TimelineService {
 
   /** The operator's word that new exposures may take lost ids. It answers with what was before. */
   public record ReopenSurvey() implements Request<Timelines> {}
+
+  /** The receipt of the exposure that go-on cut off, as long as its id is free. */
+  public record GetCutReceipt(long exposureId) implements Request<Optional<UploadReceipt>> {}
 
   private final World world;
   private final LedgerStateMachine stateMachine;
@@ -37,6 +41,11 @@ public final class TimelineService {
     stateMachine.onChange(this::logFork);
     peers.handleOnLoop(GetTimelines.class, _ -> whenSettled(() -> completedFuture(timelines())));
     peers.handleOnLoop(ReopenSurvey.class, _ -> whenSettled(this::reopen));
+    peers.handleOnLoop(
+        GetCutReceipt.class,
+        ask ->
+            whenSettled(
+                () -> completedFuture(stateMachine.ledger().receiptOfCut(ask.exposureId()))));
   }
 
   /** Whether this leader has a fork to log, before which it may save and announce nothing. */

@@ -20,6 +20,8 @@ public record Timelines(List<SurveyTimeline> all, boolean awaitsReopen) {
   /** Those of a survey that is from before release 5, and has not forked since. */
   public static final Timelines EARLIER = new Timelines(List.of(SurveyTimeline.EARLIER), false);
 
+  private static final List<Cause> ORDERED = List.of(Cause.RESTORE, Cause.PROMOTION, Cause.GO_ON);
+
   public static Timelines founded(long id, long millis) {
     return new Timelines(List.of(new SurveyTimeline(id, Cause.FOUNDING, 0, millis)), false);
   }
@@ -33,6 +35,11 @@ public record Timelines(List<SurveyTimeline> all, boolean awaitsReopen) {
     return all.stream().anyMatch(it -> it.cause() != Cause.FOUNDING && it.cause() != Cause.UPGRADE);
   }
 
+  /** Whether an operator has ever closed it by a restore, a promotion or a go-on. */
+  boolean hasOrderedFork() {
+    return all.stream().map(SurveyTimeline::cause).anyMatch(ORDERED::contains);
+  }
+
   public boolean has(long id) {
     return placeOf(id) >= 0;
   }
@@ -40,7 +47,7 @@ public record Timelines(List<SurveyTimeline> all, boolean awaitsReopen) {
   /** With one more. What an operator has ordered closes the survey to new exposures. */
   public Timelines forked(long id, Cause cause, long after, long millis) {
     var next = new SurveyTimeline(id, cause, after, Math.max(millis, current().forkedMillis() + 1));
-    boolean isOrdered = List.of(Cause.RESTORE, Cause.PROMOTION, Cause.GO_ON).contains(cause);
+    boolean isOrdered = ORDERED.contains(cause);
     return new Timelines(
         Stream.concat(all.stream(), Stream.of(next)).toList(), awaitsReopen || isOrdered);
   }

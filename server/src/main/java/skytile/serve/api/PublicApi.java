@@ -31,6 +31,7 @@ public final class PublicApi {
         new IngestRoute(saver, id -> ledger.exposures(id, 0, 1), context).route(),
         new ChipRoute(ledger, context).route(),
         WatcherRoute.of(ledger),
+        TimelineRoutes.cutReceipts(ledger),
         coming(ledger));
   }
 

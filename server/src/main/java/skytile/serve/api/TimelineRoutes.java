@@ -5,9 +5,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import skytile.cluster.FeatureLevel;
+import skytile.exposure.Ids;
+import skytile.exposure.UploadReceipt;
 import skytile.save.access.ClusterLedger;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.SurveyTimeline;
+import skytile.save.ledger.TimelineService.GetCutReceipt;
 import skytile.save.ledger.Timelines;
 import skytile.serve.http.Call;
 import skytile.serve.http.Response;
@@ -47,6 +51,21 @@ public final class TimelineRoutes {
         .lastTimeline()
         .map(id -> Map.of(HEADER, SurveyTimeline.text(id)))
         .orElse(Map.of());
+  }
+
+  /** For a sender that has only the nodes' own files of rows, which hold no receipt. */
+  static Route cutReceipts(ClusterLedger ledger) {
+    return Route.get(
+            "/v1/exposures/{exposureId}/cut",
+            call -> {
+              var ask = new GetCutReceipt(call.pathWhole("exposureId", 1, Ids.MAX_EXPOSURE));
+              Optional<UploadReceipt> receipt =
+                  Call.await(ledger.allHave(FeatureLevel.CORRECTIONS))
+                      ? Call.await(ledger.askLeader(ask))
+                      : Optional.empty();
+              return Response.json(200, Map.of("receipt", receipt.map(UploadReceipt::toString)));
+            })
+        .needing(Route.Access.INGEST);
   }
 
   public static Route reopening(ClusterLedger ledger) {

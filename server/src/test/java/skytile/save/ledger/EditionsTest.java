@@ -29,7 +29,6 @@ import skytile.save.log.ReplicatedLog;
 import skytile.serve.backup.BackupContents;
 import skytile.wire.StoredFormat;
 import skytile.wire.Wire;
-import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 
 /** The ledger's rules for editions and riders, and those by which release 4's losses replay. */
@@ -41,6 +40,7 @@ class EditionsTest {
   private static final double NOW_MJD = 61_500;
 
   private Ledger ledger = founded(FeatureLevel.EDITIONS);
+  private int level = FeatureLevel.RECOVERY;
 
   @Test
   void belowTheLevelAnEntryIsAppliedAsRelease3AppliesIt() {
@@ -196,11 +196,44 @@ class EditionsTest {
   }
 
   @Test
-  @KnownBug(
-      value = "regiven-withdrawals-split-a-receipts-bundle",
-      fails = "with later orders among them")
   void aReceiptFindsItsOrdersAmongManyOthers() {
+    level = FeatureLevel.CORRECTIONS;
     resendAmongLaterOrders(65);
+    SplittableRandom random = new SplittableRandom(1);
+    for (int count : new int[] {1200, 3000, 6000}) {
+      List<Rider> all = withdrawals(count);
+      Collections.shuffle(all, random);
+      List<Rider> own = List.copyOf(all.subList(0, random.nextInt(1000, count - 100)));
+      assertThat(saveAfterALoss(own, Optional.empty())).isEmpty();
+      Optional<UploadReceipt> receipt = givenReceipt(2);
+      Collections.shuffle(all, random);
+
+      assertThat(saveAfterALoss(all, receipt)).isEmpty();
+      assertThat(givenReceipt(2)).isEqualTo(receipt);
+      all.remove(row(2).riders().getFirst());
+      assertThat(saveAfterALoss(all, receipt)).asString().contains("which this cluster lacks");
+    }
+  }
+
+  @Test
+  void besideRelease50AReceiptHasNoKeyAndItsKeyIsNotUsed() {
+    level = FeatureLevel.CORRECTIONS;
+    List<Rider> all = withdrawals(1500);
+    Collections.shuffle(all, new SplittableRandom(1));
+    saveAfterALoss(all.subList(0, 1200), Optional.empty());
+    Optional<UploadReceipt> keyed = givenReceipt(2);
+
+    level = FeatureLevel.TIMELINES;
+    assertThat(saveAfterALoss(all.subList(0, 1200), keyed)).isEmpty();
+    assertThat(givenReceipt(2).orElseThrow().key()).isEmpty();
+    Collections.shuffle(all, new SplittableRandom(2));
+    assertThat(saveAfterALoss(all, keyed)).asString().contains("once more");
+  }
+
+  /** As its sender reads it from the text of an answer. */
+  private Optional<UploadReceipt> givenReceipt(long id) {
+    var repeat = (Admission.AlreadySaved) save(id, Terms.NONE).orElseThrow();
+    return repeat.receipt().map(it -> UploadReceipt.parse("it", it.toString()));
   }
 
   @Test
@@ -234,7 +267,7 @@ class EditionsTest {
   private void resendAmongLaterOrders(int count) {
     List<Rider> orders = withdrawals(1200);
     assertThat(saveAfterALoss(orders, Optional.empty())).isEmpty();
-    Optional<UploadReceipt> receipt = UploadReceipt.of(row(2));
+    Optional<UploadReceipt> receipt = givenReceipt(2);
     assertThat(saveAfterALoss(orders, receipt)).isEmpty();
     List<Rider> later =
         IntStream.range(0, count)
@@ -243,12 +276,12 @@ class EditionsTest {
     List<Rider> more = new ArrayList<>(orders);
     more.addAll(7, later);
     assertThat(saveAfterALoss(more, receipt)).as("with later orders among them").isEmpty();
-    assertThat(UploadReceipt.of(row(2))).isEqualTo(receipt);
+    assertThat(givenReceipt(2)).isEqualTo(receipt);
     assertThat(ledger.riders().all()).isEqualTo(later);
   }
 
   private Optional<Admission> saveAfterALoss(List<Rider> orders, Optional<UploadReceipt> receipt) {
-    ledger = founded(FeatureLevel.RECOVERY);
+    ledger = founded(level);
     save(1, Terms.NONE);
     ledger.losses().note(new Command.NoteLoss(1, 0, NOW_MJD));
     ledger.riders().add(orders);
@@ -424,6 +457,66 @@ class EditionsTest {
     assertThat(ledger.timelines().forkBefore(Optional.empty(), 2)).isEmpty();
     assertThat(row(2).timeline()).isEqualTo(7);
     assertThat(row(2).mayReplace()).as("a reader of the lost one is still told").isTrue();
+  }
+
+  @Test
+  void anUpgradeKeepsTheGuardOfLostIdsUntilAnotherExposureIsSaved() {
+    ledger = founded(FeatureLevel.RECOVERY);
+    save(1, Terms.NONE);
+    save(2, Terms.NONE);
+    save(3, Terms.NONE);
+    Terms again = new Terms(List.of(), UploadReceipt.of(row(2)), Optional.empty());
+    ledger.cut(new Command.Cut(0, 0, 1));
+    ledger.note(new Command.NoteLoss(0, 0, NOW_MJD));
+    ledger.remap(ledger.map().orElseThrow().withFeatureLevel(FeatureLevel.CORRECTIONS));
+    ledger.beginTimeline(new Command.BeginTimeline(7, 0, new Forks.Breaks(0, 1, 0)));
+
+    assertThat(save(2, Terms.NONE)).asString().contains(EarlierRelease.OTHER_BYTES);
+    assertThat(save(2, again)).isEmpty();
+    assertThat(save(3, Terms.NONE)).asString().contains(EarlierRelease.OTHER_BYTES);
+    ledger.save(new Command.Save(sent(3), 2, true, 10, Optional.of(Terms.NONE)), BYTES);
+    assertThat(save(4, Terms.NONE)).isEmpty();
+  }
+
+  @Test
+  void theReceiptsOfWhatACutTookAreKeptWhileTheirIdsAreFree() {
+    ledger = new Ledger();
+    Forks first = Forks.founding(Optional.empty(), Optional.empty(), 0, 5, 0, 0);
+    ClusterMap map = MAP.withFeatureLevel(FeatureLevel.CORRECTIONS);
+    ledger.found(new Command.Found(map, Optional.empty()).with(first), List.of());
+    save(1, Terms.NONE);
+    save(2, Terms.NONE);
+    ledger.riders().add(List.of(Rider.Withdrawal.of(sent(1), List.of(), "clouds")));
+    save(3, Terms.NONE);
+    List<Optional<UploadReceipt>> before = List.of(givenReceipt(2), givenReceipt(3));
+    ledger.cut(new Command.Cut(0, 0, 1));
+    ledger.beginTimeline(new Command.BeginTimeline(6, 0, new Forks.Breaks(0, 1, 0)));
+    ledger = new Ledger(ledger.snapshot().orElseThrow());
+
+    assertThat(save(2, Terms.NONE)).contains(new Admission.AwaitsReopen(1));
+    for (long id = 2; id <= 3; id++) {
+      assertThat(save(id, new Terms(List.of(), ledger.receiptOfCut(id), Optional.empty())))
+          .isEmpty();
+      assertThat(ledger.receiptOfCut(id)).isEmpty();
+    }
+    assertThat(List.of(givenReceipt(2), givenReceipt(3))).isEqualTo(before);
+  }
+
+  @Test
+  void aReceiptWhosePastIsAllThatIsSavedNeedsNoSkip() {
+    save(1, Terms.NONE);
+    ledger.save(new Command.Save(sent(4), 1, false, 10, Optional.of(Terms.NONE)), BYTES);
+    save(5, Terms.NONE);
+    Terms fourth = new Terms(List.of(), UploadReceipt.of(row(4)), Optional.empty());
+    Terms fifth = new Terms(List.of(), UploadReceipt.of(row(5)), Optional.empty());
+    assertThat(fifth.receipt().orElseThrow().mayFollow(fourth.receipt().orElseThrow())).isTrue();
+    assertThat(fifth.receipt().orElseThrow().mayFollow(givenReceipt(1).orElseThrow())).isFalse();
+
+    ledger = founded(FeatureLevel.EDITIONS);
+    save(1, Terms.NONE);
+    assertThat(Skips.previousFor(ledger, 3, fourth)).isOne();
+    assertThat(Skips.previousFor(ledger, 3, Terms.NONE)).isEqualTo(3);
+    assertThat(Skips.previousFor(ledger, 4, fifth)).isEqualTo(4);
   }
 
   @Test
