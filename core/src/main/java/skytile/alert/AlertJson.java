@@ -22,6 +22,7 @@ import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.Band;
 import skytile.exposure.Column;
+import skytile.exposure.DetectionCodec;
 import skytile.exposure.DetectionLayout;
 import skytile.world.Invariants;
 
@@ -30,7 +31,7 @@ import skytile.world.Invariants;
  * not finite is null.
  */
 public final class AlertJson {
-  /** The text of a usual alert is a little under so many times its Avro. */
+  /** The text of a usual alert is a little under so many times its Avro. It is no bound. */
   public static final int GROWTH = 5;
 
   private record Field(SerializableString name, AlertField.Type type, boolean isOptional) {}
@@ -46,6 +47,10 @@ public final class AlertJson {
   private static final Field[] IDS = fields(AlertField.ALERT_ID, AlertField.EXPOSURE_ID);
   private static final Field[] DETECTION = fields(AlertField.DETECTION_ID, AlertField.FLAGS);
 
+  /** Of the scalar fields, and the names and brackets of the others. */
+  private static final int MOST_HEAD_BYTES =
+      AlertField.ALL.stream().mapToInt(it -> HistoryJson.mostBytes(it.fieldName())).sum() + 128;
+
   /** The fields of detections that have declared columns. A survey has a handful of such kinds. */
   private static final Map<DetectionLayout, Field[]> WIDE = new ConcurrentHashMap<>();
 
@@ -60,6 +65,17 @@ public final class AlertJson {
   }
 
   private AlertJson() {}
+
+  /**
+   * No alert of this length in Avro has a longer line. No byte grows more than those of an entry
+   * that is all nulls, each of which is one byte in Avro and a whole name here.
+   */
+  public static long mostBytes(AlertSchema schema, long avroBytes) {
+    DetectionLayout entry = schema.history();
+    return MOST_HEAD_BYTES
+        + HistoryJson.mostBytes(schema.detection())
+        + avroBytes * HistoryJson.mostBytes(entry) / (DetectionCodec.MIN_BYTES + entry.size());
+  }
 
   /** Turns Avro alerts that lie end to end into one line each. */
   public static byte[] lines(AlertSchema schema, byte[] alerts, int length) {

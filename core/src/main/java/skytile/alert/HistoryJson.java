@@ -36,16 +36,29 @@ public final class HistoryJson {
 
   private HistoryJson() {}
 
+  /** No such record's text is longer. */
+  static int mostBytes(DetectionLayout layout) {
+    int bytes = MOST_CORE_BYTES;
+    for (int index = 0; index < layout.size(); index++) {
+      bytes += mostBytes(layout.column(index).name());
+    }
+    return bytes;
+  }
+
+  /** The same for a number of this name, with its comma, quotes and colon. */
+  static int mostBytes(String name) {
+    return name.length() + 4 + MOST_NUMBER_BYTES;
+  }
+
   /** Writes so many records, with commas between them, and gives the offset after them. */
   public static int write(
       DetectionLayout layout, byte[] records, int from, int count, OutputStream out)
       throws IOException {
     DetectionLayout.Reader record = layout.reader(records, from, records.length);
     byte[][] names = new byte[layout.size()][];
-    int mostBytes = MOST_CORE_BYTES;
+    int mostBytes = mostBytes(layout);
     for (int index = 0; index < names.length; index++) {
       names[index] = ascii(",\"" + layout.column(index).name() + "\":");
-      mostBytes += names[index].length + MOST_NUMBER_BYTES;
     }
     byte[] text = new byte[(int) Math.min((long) count * mostBytes, PIECE_BYTES + mostBytes)];
     int at = 0;

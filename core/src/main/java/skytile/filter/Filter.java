@@ -208,6 +208,16 @@ public sealed class Filter permits Where, Watchlist, Exclusion, SkyRegion, Filte
       sharedBytes.putAll(second.sharedBytes());
     }
 
+    /** A filter, and something beside it that all who have an equal key share. */
+    Both(Filter only, Object key, long bytes) {
+      super(only.condition, only.isCostly, only.memoryBytes + bytes);
+      toMatch = only.toMatch();
+      clauses = only.clauses();
+      calls = only.calls();
+      sharedBytes.putAll(only.sharedBytes());
+      sharedBytes.put(key, bytes);
+    }
+
     @Override
     public Map<Object, Long> sharedBytes() {
       return sharedBytes;

@@ -17,12 +17,21 @@ import skytile.catalog.CatalogSearch;
 import skytile.exposure.Column;
 import skytile.sky.Vector;
 import skytile.world.BadInput;
+import skytile.world.WeakValues;
 
 /**
  * What {@code matches=true} puts beside each alert that a filter passes: the cones of its watchlist
  * that hold the detection, and the row of each catalogue that it names. Safe on any thread.
  */
 public final class Matching {
+  /** Its field and union, its part of a header with the longest name, and an encoder's. */
+  private static final long SCHEMA_BYTES_A_COLUMN = 1280;
+
+  /** A catalogue's record, and its row and separation. */
+  private static final int OTHER_FIELDS = 4;
+
+  private static final WeakValues<List<CatalogLabel>, Schema> SCHEMAS = new WeakValues<>();
+
   private final Optional<Watchlist> watchlist;
   private final List<Near> calls;
 
@@ -40,8 +49,31 @@ public final class Matching {
         "matches=true gives one row of each catalog, so it needs exactly one near() of each");
   }
 
-  /** Of the record that has each catalogue's row, or null, under its name. */
+  /**
+   * Of the record that has each catalogue's row, or null, under its name. Equal ones are shared.
+   */
   public Optional<Schema> rowsSchema() {
+    return calls.isEmpty()
+        ? Optional.empty()
+        : Optional.of(SCHEMAS.get(catalogs(), this::newRowsSchema));
+  }
+
+  /**
+   * The filter, charged also for that schema and for what a format makes of it. Streams that tell
+   * of the same catalogues in an equal format pay for one copy.
+   */
+  public Filter charged(Filter filter, Object format) {
+    long columns = catalogs().stream().mapToLong(it -> OTHER_FIELDS + it.columns().size()).sum();
+    return calls.isEmpty()
+        ? filter
+        : new Filter.Both(filter, List.of(catalogs(), format), SCHEMA_BYTES_A_COLUMN * columns);
+  }
+
+  private List<CatalogLabel> catalogs() {
+    return calls.stream().map(Near::catalog).toList();
+  }
+
+  private Schema newRowsSchema() {
     var all = SchemaBuilder.record("skytile.Catalogs").fields();
     for (Near call : calls) {
       CatalogLabel catalog = call.catalog();
@@ -55,7 +87,7 @@ public final class Matching {
           .forEach(it -> row.name(it.name()).type().optional().type(it.type().label()));
       all.name(catalog.name()).type().optional().type(row.endRecord());
     }
-    return Optional.of(all.endRecord()).filter(_ -> !calls.isEmpty());
+    return all.endRecord();
   }
 
   /** About the most that one alert's matches take. */

@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +42,9 @@ class SubscriptionsTest {
 
   private static final int SHARE_BYTES = 512 << 10;
 
+  /** What a pull may hold beyond the share. */
+  private static final long LEAST_BYTES = 8 << 10;
+
   private final Site site = Site.where(it -> it.machines.size() == 3);
   private final Map<Long, byte[]> pushedBytes = new HashMap<>();
   private long last;
@@ -64,7 +68,7 @@ class SubscriptionsTest {
 
     for (int part = 0; part < parts; part++) {
       var subscription = new WantedAlerts(filter, new StreamPart(part, parts), seed % 2 == 0);
-      List<Long> pushed = pushed(subscription);
+      List<Long> pushed = pushed(subscription, 1);
       int index = part;
       assertThat(
               counts.stream()
@@ -96,8 +100,7 @@ class SubscriptionsTest {
 
     Pull.Batch<PulledAlert> ready = pull.take();
 
-    assertThat(ready.items().stream().mapToLong(PulledAlert::length).sum())
-        .isBetween(256L << 10, 257L << 10);
+    assertThat(heapBytesOf(ready.items().stream())).isBetween(256L << 10, 257L << 10);
     assertThat(ready.items().size() + drain(pull).size()).isEqualTo(4000);
   }
 
@@ -115,11 +118,63 @@ class SubscriptionsTest {
 
       List<List<PulledAlert>> held = pulls.stream().map(it -> it.take().items()).toList();
 
-      assertThat(held.stream().flatMap(List::stream).mapToLong(PulledAlert::length).sum())
-          .isBetween((long) SHARE_BYTES, SHARE_BYTES + 10 * (17L << 10));
+      assertThat(heapBytesOf(held.stream().flatMap(List::stream)))
+          .isBetween(SHARE_BYTES - 1024L, SHARE_BYTES + 10 * LEAST_BYTES);
       assertThat(held.getLast().size() + drain(pulls.getLast()).size()).isEqualTo(4000);
       pulls.forEach(Pull::close);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void largeAlertsAreNotCopiedPastTheShareAndStillComeWhole(int pauseSeconds) {
+    site.timeline.rest(Duration.ofSeconds(30));
+    expose(1500, 0);
+    expose(12, 0);
+    expose(3, 0);
+    List<Long> large = pushed(ALL, 2);
+    assertThat(pushedBytes.get(large.getFirst()).length).isGreaterThan(50_000);
+    Subscriptions shared = open(CompletableFuture::completedFuture);
+    List<Pull<PulledAlert>> pulls =
+        IntStream.range(0, 40)
+            .mapToObj(_ -> open(_ -> shared.alerts(ALL, 2, 0, Holder.NODE)))
+            .toList();
+    site.timeline.rest(Duration.ofSeconds(60));
+
+    List<List<PulledAlert>> held = pulls.stream().map(it -> it.take().items()).toList();
+    site.timeline.rest(Duration.ofSeconds(60));
+
+    assertThat(heapBytesOf(held.stream().flatMap(List::stream))).isLessThanOrEqualTo(SHARE_BYTES);
+    // The others keep the share, and hold nobody up.
+    List<byte[]> read = new ArrayList<>();
+    for (List<PulledAlert> batch = held.getLast(); ; batch = next(pulls.getLast()).items()) {
+      site.timeline.rest(Duration.ofSeconds(pauseSeconds));
+      batch.forEach(it -> read.add(bytesOf(it)));
+      if (read.size() == large.size()) {
+        break;
+      }
+    }
+    assertThat(read).containsExactlyElementsOf(large.stream().map(pushedBytes::get).toList());
+
+    var unread = (PulledAlert.Withheld) held.get(30).getFirst();
+    pulls.get(30).close();
+    assertThat(unread.bytes().get().exceptionNow()).isInstanceOf(Unavailable.class);
+  }
+
+  private byte[] bytesOf(PulledAlert alert) {
+    if (alert instanceof PulledAlert.Withheld withheld) {
+      CompletableFuture<byte[]> bytes = withheld.bytes().get();
+      site.timeline.runUntil(bytes::isDone, Duration.ofMinutes(1));
+      return bytes.resultNow();
+    }
+    return ((PulledAlert.InMemory) alert).bytes();
+  }
+
+  private static long heapBytesOf(Stream<PulledAlert> alerts) {
+    return alerts
+        .filter(PulledAlert.InMemory.class::isInstance)
+        .mapToLong(it -> PulledAlert.OBJECT_BYTES + it.length())
+        .sum();
   }
 
   @Test
@@ -140,10 +195,7 @@ class SubscriptionsTest {
   private <T> List<T> drain(Pull<T> pull) {
     List<T> all = new ArrayList<>();
     for (long through = 0; through < last; ) {
-      CompletableFuture<?> ready = pull.ready();
-      site.timeline.runUntil(ready::isDone, Duration.ofMinutes(1));
-      assertThat(ready).isCompleted();
-      Pull.Batch<T> batch = pull.take();
+      Pull.Batch<T> batch = next(pull);
       assertThat(batch.completeThrough()).isGreaterThanOrEqualTo(through);
       for (T item : batch.items()) {
         assertThat(
@@ -158,7 +210,14 @@ class SubscriptionsTest {
     return all;
   }
 
-  private List<Long> pushed(WantedAlerts of) {
+  private <T> Pull.Batch<T> next(Pull<T> pull) {
+    CompletableFuture<?> ready = pull.ready();
+    site.timeline.runUntil(ready::isDone, Duration.ofMinutes(1));
+    assertThat(ready).isCompleted();
+    return pull.take();
+  }
+
+  private List<Long> pushed(WantedAlerts of, long from) {
     List<Long> ids = new ArrayList<>();
     Taker taker =
         new Taker(
@@ -166,7 +225,7 @@ class SubscriptionsTest {
             chunk ->
                 IntStream.range(0, chunk.alerts().size())
                     .forEach(row -> pushedBytes.put(chunk.alertId(row), chunk.bytes(row))));
-    var selection = new Selection(Bounds.between(1, last), of.part(), of.filter(), of.history());
+    var selection = new Selection(Bounds.between(from, last), of.part(), of.filter(), of.history());
     Site.Machine node = site.machines.getFirst();
     node.life.execute(
         () -> {
@@ -195,10 +254,14 @@ class SubscriptionsTest {
   }
 
   private void expose(int rows) {
+    expose(rows, 0.1);
+  }
+
+  private void expose(int rows, double stepDeg) {
     Exposure exposure = Exposure.blank(++last, 61_000.0 + last, Band.R, rows);
     for (int row = 0; row < rows; row++) {
       exposure.keys()[row] = row;
-      exposure.ra()[row] = 10 + row * 0.1;
+      exposure.ra()[row] = 10 + row * stepDeg;
     }
     site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), _ -> {});
     site.timeline.rest(Duration.ofSeconds(2));

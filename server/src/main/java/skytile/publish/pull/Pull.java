@@ -25,6 +25,9 @@ public interface Pull<T> extends AutoCloseable {
   /** Gives all that is ready. */
   Batch<T> take();
 
+  /** Says that the caller no longer holds the last batch. The next {@link #take} does so too. */
+  default void release() {}
+
   @Override
   void close();
 }

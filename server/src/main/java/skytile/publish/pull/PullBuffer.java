@@ -3,6 +3,7 @@ package skytile.publish.pull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.Subscriber;
@@ -16,7 +17,7 @@ abstract class PullBuffer<T> implements Pull<T>, Subscriber {
   private List<T> held = new ArrayList<>();
   private long heldBytes;
 
-  /** Those of the last batch, which its taker holds until it takes the next. */
+  /** Those of the last batch, until its taker releases it. */
   private long takenBytes;
 
   private boolean isClosed;
@@ -40,13 +41,39 @@ abstract class PullBuffer<T> implements Pull<T>, Subscriber {
     return this;
   }
 
-  /** Adds an item, and says whether there is room for more. {@link #announce} tells of it. */
+  /**
+   * Adds an item of a few KiB at most, and says whether there is room for more. {@link #announce}
+   * tells of it.
+   */
   synchronized boolean add(T item, long bytes) {
+    count(bytes);
+    return addCounted(item, bytes);
+  }
+
+  /** Makes and adds an item of any size, unless there is no memory for it. */
+  synchronized boolean tryAdd(long bytes, Supplier<T> item) {
+    if (isClosed || heldBytes + bytes <= PullMemory.LEAST_BYTES) {
+      count(bytes);
+    } else if (!ahead.tryCount(bytes)) {
+      return false;
+    }
+    addCounted(item.get(), bytes);
+    return true;
+  }
+
+  /** Has no room until the next batch is taken. False if there is nothing to take. */
+  synchronized boolean endBatch() {
+    if (!held.isEmpty() && room.isDone()) {
+      room = new CompletableFuture<>();
+    }
+    return !held.isEmpty();
+  }
+
+  private boolean addCounted(T item, long bytes) {
     held.add(item);
     heldBytes += bytes;
-    count(bytes);
-    if (heldBytes >= ahead.bytesOfOne() && room.isDone()) {
-      room = new CompletableFuture<>();
+    if (heldBytes >= ahead.bytesOfOne()) {
+      endBatch();
     }
     return room.isDone();
   }
@@ -88,7 +115,7 @@ abstract class PullBuffer<T> implements Pull<T>, Subscriber {
     CompletableFuture<Void> freed;
     synchronized (this) {
       batch = new Batch<>(held, pushedThrough);
-      count(-takenBytes);
+      release();
       takenBytes = heldBytes;
       takenThrough = pushedThrough;
       held = new ArrayList<>();
@@ -97,6 +124,12 @@ abstract class PullBuffer<T> implements Pull<T>, Subscriber {
     }
     freed.complete(null);
     return batch;
+  }
+
+  @Override
+  public synchronized void release() {
+    count(-takenBytes);
+    takenBytes = 0;
   }
 
   @Override

@@ -20,7 +20,7 @@ public final class StreamSubscriptions implements Subscriptions {
   private final Streams streams;
   private final PullMemory ahead;
 
-  /** Past so many bytes in all of them together, each pull reads only a little ahead. */
+  /** Past so many bytes in all of them together, each pull holds only a few KiB. */
   public StreamSubscriptions(Streams streams, long aheadBytes) {
     ahead = new PullMemory(aheadBytes);
     this.streams = streams;

@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.avro.Schema;
 import skytile.alert.AlertSchema;
@@ -14,6 +13,7 @@ import skytile.alert.Section;
 import skytile.arrow.ArrowEncoder;
 import skytile.arrow.BatchSections;
 import skytile.publish.chunk.LongAlert;
+import skytile.world.WeakValues;
 
 /**
  * An Arrow IPC stream, with a record batch for each block. Progress is a batch of no rows, whose
@@ -24,19 +24,53 @@ public record ArrowStream(
     boolean isCompressed,
     boolean hasProgress,
     boolean hasMatches,
-    Optional<Schema> catalogRows)
+    Optional<Schema> catalogRows,
+    Shared shared)
     implements StreamFormat {
   public static final String MEDIA_TYPE = "application/vnd.apache.arrow.stream";
 
   private record Marked(ProgressMark mark, byte[] batch) {}
 
   /** What all streams of one format share. Those that keep up all send the same marks. */
-  private record Shared(ArrowEncoder encoder, byte[] header, AtomicReferenceArray<Marked> marks) {}
+  static final class Shared {
+    /** The wider the schema, the fewer it keeps. A mark is shorter than the header. */
+    private static final int MARKS_BYTES = 1 << 20;
+
+    private final ArrowEncoder encoder;
+    private final byte[] header;
+    private final AtomicReferenceArray<Marked> marks;
+
+    private Shared(Key key) {
+      Schema alert = key.alerts.avro();
+      encoder =
+          new ArrowEncoder(
+              key.hasMatches ? MatchedAlert.flat(alert, key.catalogRows) : alert, key.isCompressed);
+      header = encoder.header();
+      int kept = key.catalogRows.isPresent() ? 1 : Math.clamp(MARKS_BYTES / header.length, 1, 251);
+      marks = new AtomicReferenceArray<>(kept);
+    }
+  }
+
+  private record Key(
+      AlertSchema alerts, boolean isCompressed, boolean hasMatches, Optional<Schema> catalogRows) {}
 
   /** A survey has a handful of schemas, but filters may name any set of its catalogues. */
-  private static final int MOST_SHARED = 256;
+  private static final WeakValues<Key, Shared> SHARED = new WeakValues<>();
 
-  private static final Map<ArrowStream, Shared> SHARED = new ConcurrentHashMap<>();
+  public ArrowStream(
+      AlertSchema alerts,
+      boolean isCompressed,
+      boolean hasProgress,
+      boolean hasMatches,
+      Optional<Schema> catalogRows) {
+    this(
+        alerts,
+        isCompressed,
+        hasProgress,
+        hasMatches,
+        catalogRows,
+        sharedOf(new Key(alerts, isCompressed, hasMatches, catalogRows)));
+  }
 
   public ArrowStream(
       AlertSchema alerts, boolean isCompressed, boolean hasProgress, boolean hasMatches) {
@@ -50,7 +84,7 @@ public record ArrowStream(
 
   @Override
   public byte[] header(AlertSchema same) {
-    return shared().header;
+    return shared.header;
   }
 
   /** Each batch costs its reader some work for every column, so batches are larger. */
@@ -61,12 +95,12 @@ public record ArrowStream(
 
   @Override
   public byte[] render(byte[] alerts) {
-    return shared().encoder.batch(alerts, alerts.length, Map.of());
+    return shared.encoder.batch(alerts, alerts.length, Map.of());
   }
 
   @Override
   public List<ByteBuffer> render(byte[] alerts, int length) {
-    return shared().encoder.batchInParts(alerts, length, Map.of());
+    return shared.encoder.batchInParts(alerts, length, Map.of());
   }
 
   /** Arrow is columnar, so the history is read once for each of its buffers. */
@@ -83,7 +117,7 @@ public record ArrowStream(
 
   @Override
   public List<ByteBuffer> progress(ProgressMark mark, boolean isPadded) {
-    AtomicReferenceArray<Marked> marks = shared().marks;
+    AtomicReferenceArray<Marked> marks = shared.marks;
     int place = Math.floorMod(mark.hashCode(), marks.length());
     Marked known = marks.get(place);
     if (known == null || !known.mark.equals(mark)) {
@@ -99,7 +133,7 @@ public record ArrowStream(
             "completeThrough", Long.toString(mark.completeThrough()),
             "digest", mark.digest(),
             "isLast", Boolean.toString(mark.isLast()));
-    return shared().encoder.batch(new byte[0], 0, metadata);
+    return shared.encoder.batch(new byte[0], 0, metadata);
   }
 
   @Override
@@ -107,20 +141,7 @@ public record ArrowStream(
     return ArrowEncoder.end();
   }
 
-  private Shared shared() {
-    if (SHARED.size() > MOST_SHARED) {
-      SHARED.clear();
-    }
-    return SHARED.computeIfAbsent(
-        this,
-        _ -> {
-          ArrowEncoder encoder = new ArrowEncoder(schema(), isCompressed);
-          return new Shared(encoder, encoder.header(), new AtomicReferenceArray<>(251));
-        });
-  }
-
-  private Schema schema() {
-    Schema alert = alerts.avro();
-    return hasMatches ? MatchedAlert.flat(alert, catalogRows) : alert;
+  private static Shared sharedOf(Key key) {
+    return SHARED.get(key, () -> new Shared(key));
   }
 }

@@ -27,6 +27,7 @@ import skytile.alert.MatchPages;
 import skytile.alert.MatchedAlert;
 import skytile.alert.Section;
 import skytile.publish.chunk.LongAlert;
+import skytile.world.WeakValues;
 
 /**
  * An Avro object container. Its sync marker is fixed, so that every node sends the same bytes.
@@ -72,6 +73,9 @@ public record AvroContainer(
   /** A survey has a handful of schemas, and thousands of streams may open at once. */
   private static final Map<Headed, byte[]> HEADERS = new ConcurrentHashMap<>();
 
+  /** There is no end to the sets of catalogues, and a header may take a megabyte. */
+  private static final WeakValues<Headed, byte[]> UNSENT_HEADERS = new WeakValues<>();
+
   public AvroContainer(String codec, boolean hasProgress, boolean hasMatches) {
     this(codec, hasProgress, hasMatches, Optional.empty());
   }
@@ -91,10 +95,10 @@ public record AvroContainer(
 
   @Override
   public byte[] header(AlertSchema schema) {
-    // There is no end to the sets of catalogues.
+    Headed key = new Headed(this, schema);
     return catalogRows.isPresent()
-        ? newHeader(schema)
-        : HEADERS.computeIfAbsent(new Headed(this, schema), _ -> newHeader(schema));
+        ? UNSENT_HEADERS.get(key, () -> newHeader(schema))
+        : HEADERS.computeIfAbsent(key, _ -> newHeader(schema));
   }
 
   private byte[] newHeader(AlertSchema schema) {

@@ -318,6 +318,9 @@ final class Cursor {
         int ofExposure =
             Bisection.first(end - row, at -> Ids.exposureOf(chunk.alertId(row + at)) > exposureId);
         int next = offer(chunk, row, row + ofExposure);
+        if (next == row) {
+          break;
+        }
         streams.noteDelivered(chunk.alerts().length(row, next));
         sent += next - row;
         position = StreamPoint.after(chunk.objectId(next - 1), chunk.alertId(next - 1));

@@ -17,7 +17,7 @@ public interface Subscriber {
   /**
    * Offers consecutive alerts of one exposure. The bytes are valid until the next {@link #pause}.
    *
-   * @return the row after the last that it took, which is at least one
+   * @return the row after the last that it took. It takes none only if it has run out of room
    */
   int take(ChunkBytes alerts, int from, int to);
 

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import skytile.limit.Holder;
@@ -55,9 +56,7 @@ final class PartitionReader implements RecordReader {
     if (taken.isEmpty() && stream.isDone() && stream.join().ready().isDone()) {
       stream.join().ready().join();
       Pull.Batch<PulledAlert> batch = stream.join().take();
-      if (!topic.isCurrent(offsets)) {
-        throw new Unavailable("the survey has begun another timeline");
-      }
+      requireCurrent(offsets);
       taken.addAll(batch.items());
       requireAgreement(!taken.isEmpty() || batch.completeThrough() < place.exposureId());
     }
@@ -65,7 +64,7 @@ final class PartitionReader implements RecordReader {
     for (PulledAlert alert : taken) {
       if (offset + ready.size() < place.endOffset()) {
         requireAgreement(alert.exposureId() == place.exposureId());
-        ready.add(topic.definition().format().recordOf(offset + ready.size(), alert));
+        ready.add(recordOf(offsets, offset + ready.size(), alert));
       }
     }
     return ready;
@@ -77,6 +76,9 @@ final class PartitionReader implements RecordReader {
       taken.remove();
     }
     nextOffset += alerts;
+    if (taken.isEmpty() && stream != null) {
+      stream.join().release();
+    }
   }
 
   @Override
@@ -94,6 +96,28 @@ final class PartitionReader implements RecordReader {
     }
     stream = null;
     taken.clear();
+  }
+
+  private NumberedRecord recordOf(PartitionOffsets offsets, long offset, PulledAlert alert) {
+    ValueFormat format = topic.definition().format();
+    return new NumberedRecord(
+        offset,
+        alert.objectId(),
+        ValueFormat.leastBytes(alert),
+        format.mostBytes(alert),
+        limitBytes -> {
+          Optional<List<byte[]>> value = format.valueOf(alert, limitBytes);
+          if (!(alert instanceof PulledAlert.InMemory)) {
+            requireCurrent(offsets); // Its bytes have only now been read.
+          }
+          return value;
+        });
+  }
+
+  private void requireCurrent(PartitionOffsets offsets) {
+    if (!topic.isCurrent(offsets)) {
+      throw new Unavailable("the survey has begun another timeline");
+    }
   }
 
   private void requireAgreement(boolean agree) {

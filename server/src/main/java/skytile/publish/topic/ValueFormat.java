@@ -1,8 +1,8 @@
 package skytile.publish.topic;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import skytile.alert.AlertJson;
 import skytile.publish.pull.PulledAlert;
 
@@ -15,12 +15,21 @@ public enum ValueFormat {
 
   private static final int FRAME_BYTES = 5;
 
-  NumberedRecord recordOf(long offset, PulledAlert alert) {
+  /** The Avro is read whole in either format. */
+  static long leastBytes(PulledAlert alert) {
+    return FRAME_BYTES + alert.length();
+  }
+
+  /** No value of this alert is longer. */
+  long mostBytes(PulledAlert alert) {
+    return this == AVRO ? leastBytes(alert) : AlertJson.mostBytes(alert.schema(), alert.length());
+  }
+
+  /** Empty if it is a line that is longer than the limit. */
+  Optional<List<byte[]>> valueOf(PulledAlert alert, long limitBytes) {
     return this == AVRO
-        ? new NumberedRecord(
-            offset, alert.objectId(), FRAME_BYTES + alert.length(), () -> framed(alert))
-        : new NumberedRecord(
-            offset, alert.objectId(), AlertJson.GROWTH * alert.length(), () -> rendered(alert));
+        ? Optional.of(framed(alert))
+        : LinePieces.of(alert.schema(), bytesOf(alert), limitBytes);
   }
 
   private static List<byte[]> framed(PulledAlert alert) {
@@ -28,15 +37,10 @@ public enum ValueFormat {
     return List.of(frame, bytesOf(alert));
   }
 
-  private static List<byte[]> rendered(PulledAlert alert) {
-    byte[] avro = bytesOf(alert);
-    byte[] line = AlertJson.lines(alert.schema(), avro, avro.length);
-    return List.of(Arrays.copyOf(line, line.length - 1));
-  }
-
   private static byte[] bytesOf(PulledAlert alert) {
     return switch (alert) {
       case PulledAlert.InMemory whole -> whole.bytes();
+      case PulledAlert.Withheld withheld -> withheld.bytes().get().join();
       case PulledAlert.InParts unread -> {
         ByteBuffer all = ByteBuffer.allocate(Math.toIntExact(unread.length()));
         while (all.hasRemaining()) {

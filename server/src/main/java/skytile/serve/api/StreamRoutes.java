@@ -116,7 +116,7 @@ public final class StreamRoutes {
     }
   }
 
-  private record Opened(OpenStream stream, Optional<Schema> catalogRows, String digestEnding) {}
+  private record Opened(OpenStream stream, Optional<Matching> matching, String digestEnding) {}
 
   private Response stream(Call call, boolean hasBody) {
     Query query = call.query();
@@ -124,8 +124,7 @@ public final class StreamRoutes {
     Framing framing =
         pair(query, "stripe", (index, count) -> new Framing(checkpoints, index, count));
     boolean matches = query.flag("matches").orElse(false);
-    BiFunction<AlertSchema, Optional<Schema>, StreamFormat> formats =
-        format(call, query.flag("progress").orElse(false) || checkpoints, matches);
+    FormatKind kind = kindOf(call, query.flag("progress").orElse(false) || checkpoints, matches);
     Selection.Bounds bounds = bounds(query);
     StreamPart share = pair(query, "part", StreamPart::new);
     boolean history = query.flag("history").orElse(true);
@@ -146,15 +145,17 @@ public final class StreamRoutes {
                     CatalogPin.ending(
                         read, query.text("digest"), ledger.surveyHas(FeatureLevel.CORRECTIONS));
                 read.forEach(shelf::requirePresent);
-                Optional<Schema> rows =
-                    matches ? new Matching(filter).rowsSchema() : Optional.empty();
-                Selection selection = new Selection(bounds, share, filter, history);
-                return new Opened(open(call, selection, describe(call, parts)), rows, pin);
+                Optional<Matching> matching =
+                    Optional.of(filter).filter(_ -> matches).map(Matching::new);
+                Optional<Filter> charged =
+                    filter.map(it -> matching.map(told -> told.charged(it, kind)).orElse(it));
+                Selection selection = new Selection(bounds, share, charged, history);
+                return new Opened(open(call, selection, describe(call, parts)), matching, pin);
               });
     }
     OpenStream subscription = opened.stream();
-    Optional<Schema> catalogRows = opened.catalogRows();
-    Function<AlertSchema, StreamFormat> formatOfSchema = it -> formats.apply(it, catalogRows);
+    Optional<Schema> catalogRows = opened.matching().flatMap(Matching::rowsSchema);
+    Function<AlertSchema, StreamFormat> formatOfSchema = it -> kind.of(it, catalogRows);
     // A stream has the exposures of one timeline alone. One that is listed is cut at a fork.
     if (timeline.isEmpty() || !timeline.equals(ledger.lastTimeline())) {
       subscription.close();
@@ -214,24 +215,31 @@ public final class StreamRoutes {
     }
   }
 
-  private static BiFunction<AlertSchema, Optional<Schema>, StreamFormat> format(
-      Call call, boolean progress, boolean matches) {
-    String codec = call.query().oneOf("codec", "null", "deflate", "zstandard").orElse("null");
-    return switch (call.preferred(
-        AvroContainer.MEDIA_TYPE, JsonLines.MEDIA_TYPE, ArrowStream.MEDIA_TYPE)) {
-      case JsonLines.MEDIA_TYPE -> {
-        BadInput.require(
-            codec.equals("null"),
-            "codec '" + codec + "' compresses Avro blocks; JSON lines have none");
-        yield (schema, rows) -> new JsonLines(schema, progress, matches, rows);
-      }
-      case ArrowStream.MEDIA_TYPE -> {
-        BadInput.require(!codec.equals("deflate"), "Arrow has no codec 'deflate'; use zstandard");
-        yield (schema, rows) ->
+  private record FormatKind(String mediaType, String codec, boolean progress, boolean matches) {
+    FormatKind {
+      BadInput.require(
+          codec.equals("null") || !mediaType.equals(JsonLines.MEDIA_TYPE),
+          "codec '" + codec + "' compresses Avro blocks; JSON lines have none");
+      BadInput.require(
+          !codec.equals("deflate") || !mediaType.equals(ArrowStream.MEDIA_TYPE),
+          "Arrow has no codec 'deflate'; use zstandard");
+    }
+
+    StreamFormat of(AlertSchema schema, Optional<Schema> rows) {
+      return switch (mediaType) {
+        case JsonLines.MEDIA_TYPE -> new JsonLines(schema, progress, matches, rows);
+        case ArrowStream.MEDIA_TYPE ->
             new ArrowStream(schema, codec.equals("zstandard"), progress, matches, rows);
-      }
-      default -> (_, rows) -> new AvroContainer(codec, progress, matches, rows);
-    };
+        default -> new AvroContainer(codec, progress, matches, rows);
+      };
+    }
+  }
+
+  private static FormatKind kindOf(Call call, boolean progress, boolean matches) {
+    String codec = call.query().oneOf("codec", "null", "deflate", "zstandard").orElse("null");
+    String mediaType =
+        call.preferred(AvroContainer.MEDIA_TYPE, JsonLines.MEDIA_TYPE, ArrowStream.MEDIA_TYPE);
+    return new FormatKind(mediaType, codec, progress, matches);
   }
 
   private static Selection.Bounds bounds(Query query) {

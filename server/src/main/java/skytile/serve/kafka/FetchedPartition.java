@@ -8,7 +8,6 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.jspecify.annotations.Nullable;
 import skytile.publish.offsets.OffsetPlace;
 import skytile.publish.offsets.OffsetPlace.InExposure;
 import skytile.publish.offsets.PartitionOffsets;
@@ -55,10 +54,9 @@ final class FetchedPartition {
   }
 
   Step step() {
-    @Nullable RecordReader reader = null;
     try {
       ServedTopic topic = fetch.front().led(name, partition);
-      reader = fetch.open().reader(topic, partition);
+      fetch.open().keep(topic, partition);
       if (offset < 0) {
         throw Errors.OFFSET_OUT_OF_RANGE.exception();
       }
@@ -75,12 +73,10 @@ final class FetchedPartition {
       return switch (offsets.find(partition, offset)) {
         case OffsetPlace.PastEnd _ -> new Step.AtEnd(counted);
         case OffsetPlace.InGap gap -> bridge(gap);
-        case InExposure place -> add(reader, reader.peek(offsets, place, offset), place);
+        case InExposure place -> add(fetch.open().reader(topic, partition), offsets, place);
       };
     } catch (RuntimeException e) {
-      if (reader != null) {
-        reader.close();
-      }
+      fetch.open().close(name, partition);
       // Records that were gathered are sound, and the next fetch meets the failure again.
       if (batches.sizeInBytes() == 0) {
         response.setErrorCode(PartitionErrors.codeOf(e));
@@ -113,16 +109,18 @@ final class FetchedPartition {
     return new Step.Added();
   }
 
-  private Step add(RecordReader reader, List<NumberedRecord> ready, InExposure place) {
+  /** It makes room for the most that the records can take, and gives back what they do not. */
+  private Step add(RecordReader reader, PartitionOffsets offsets, InExposure place) {
+    List<NumberedRecord> ready = reader.peek(offsets, place, offset);
     if (ready.isEmpty()) {
       return new Step.Building(reader.ready());
     }
-    requireNotTooLarge(ready.getFirst(), place);
+    int limitBytes = fetch.limits().maxAlertBytes();
     KafkaAnswer answer = fetch.answer();
     int count = 0;
     long bytes = RecordBatches.BATCH_BYTES;
     for (NumberedRecord next : ready) {
-      long more = bytes + RecordBatches.RECORD_BYTES + next.roughBytes();
+      long more = bytes + RecordBatches.RECORD_BYTES + next.roomWithin(limitBytes);
       boolean isAnswersFirst = count == 0 && answer.reserved() == 0;
       if (!isAnswersFirst && answer.reserved() + more > fetch.maxBytes()) {
         break;
@@ -130,21 +128,23 @@ final class FetchedPartition {
       bytes = more;
       count++;
     }
-    if (count == 0 || !answer.reserve(bytes)) {
+    if (count == 0 || fetch.isOverdue() || !answer.reserve(bytes)) {
       return new Step.Stopped();
     }
-    batches.add(ready.subList(0, count), place);
+    int before = batches.sizeInBytes();
+    int added;
+    try {
+      added = batches.add(ready.subList(0, count), place, limitBytes);
+    } finally {
+      answer.shrinkLast(bytes, batches.sizeInBytes() - before);
+    }
+    if (added < count) {
+      throw new RecordTooLargeException(
+          "in topic %s, the alert of object %s in exposure %s has over %s bytes, which is what this node's memory-mib allows over Kafka"
+              .formatted(name, ready.get(added).key(), place.exposureId(), limitBytes));
+    }
     reader.pass(count);
     offset += count;
     return new Step.Added();
-  }
-
-  private void requireNotTooLarge(NumberedRecord next, InExposure place) {
-    int most = fetch.limits().maxAlertBytes();
-    if (next.roughBytes() > most) {
-      throw new RecordTooLargeException(
-          "in topic %s, the alert of object %s in exposure %s has %s bytes. This node's memory-mib allows %s over Kafka"
-              .formatted(name, next.key(), place.exposureId(), next.roughBytes(), most));
-    }
   }
 }

@@ -33,6 +33,9 @@ record Fetching(
   /** How long an answer that has some records waits for others that are being built. */
   private static final Duration LINGER = Duration.ofMillis(100);
 
+  /** How long past its deadline it goes on reading records that are not at hand. */
+  private static final Duration OVERTIME = Duration.ofSeconds(1);
+
   static long deadlineOf(FetchRequestData request) {
     long waitMillis = Math.clamp(request.maxWaitMs(), 0, KafkaLimits.MAX_FETCH_WAIT.toMillis());
     return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
@@ -60,6 +63,11 @@ record Fetching(
     gather(partitions, abandoned);
     KafkaFront.SENT.increment((double) answer.reserved());
     return response;
+  }
+
+  /** Whether it has some records, and must go without more. */
+  boolean isOverdue() {
+    return answer.reserved() > 0 && System.nanoTime() - deadlineNanos > OVERTIME.toNanos();
   }
 
   private void gather(List<FetchedPartition> partitions, CompletableFuture<?> abandoned) {

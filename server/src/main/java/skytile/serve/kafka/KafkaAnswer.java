@@ -23,6 +23,9 @@ import skytile.world.Unavailable;
 final class KafkaAnswer implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
+  /** Stock clients wait longer than this for any answer. */
+  private static final Duration WHOLE_PATIENCE = Duration.ofSeconds(20);
+
   /** Each connection may have this much outside the limit, so that heartbeats never wait. */
   private static final int FREE_BYTES = 4 << 10;
 
@@ -46,6 +49,23 @@ final class KafkaAnswer implements AutoCloseable {
       return true;
     } catch (Unavailable full) {
       return false;
+    }
+  }
+
+  /** Gives back what the last {@link #reserve} took beyond the bytes that were used. */
+  void shrinkLast(long reservedBytes, long usedBytes) {
+    permits.getLast().resize(usedBytes);
+    reserved -= reservedBytes - usedBytes;
+  }
+
+  /**
+   * Waits for room for an answer that has no records, before it is made. In the end it throws
+   * {@link Unavailable}.
+   */
+  void awaitRoom(long bytes) {
+    if (bytes > FREE_BYTES) {
+      permits.add(unsent.await(client, bytes, 0, WHOLE_PATIENCE));
+      reserved += bytes;
     }
   }
 

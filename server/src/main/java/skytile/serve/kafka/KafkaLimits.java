@@ -8,7 +8,8 @@ import skytile.serve.http.OtherProtocol;
  * What Kafka's clients may take of a node. At a limiter's bound, {@link skytile.limit.FairShare}
  * chooses whose connection is closed.
  *
- * @param input bytes of requests, as they arrive and once they are decoded
+ * @param input bytes of requests, as they arrive and once they are decoded, and of what is kept for
+ *     their partitions
  * @param unsent bytes of answers that their clients have yet to read
  * @param maxAlertBytes a larger alert stops its partition with an error
  * @param stall a client that keeps the node waiting this long is among the first to be evicted

@@ -77,7 +77,7 @@ final class KafkaSession implements AutoCloseable {
     login = new SaslLogin(front.logins());
     ignored = new IgnoredAssignment(front);
     client = connection;
-    partitions = new OpenPartitions(client);
+    partitions = new OpenPartitions(client, limits.input());
     slot = limits.connections().take(client, 1);
   }
 
@@ -115,7 +115,7 @@ final class KafkaSession implements AutoCloseable {
 
   /** For when no request is in progress, and none has come for a while. */
   void rest() {
-    partitions.close();
+    partitions.closeReaders();
   }
 
   /** For when no request is in progress. */
@@ -140,7 +140,7 @@ final class KafkaSession implements AutoCloseable {
     if (login.group().isPresent()) {
       close();
       client = new InGroup(connection, login.group().get().origin());
-      partitions = new OpenPartitions(client);
+      partitions = new OpenPartitions(client, limits.input());
       slot = limits.connections().take(client, 1);
     }
     return reply;
@@ -149,7 +149,7 @@ final class KafkaSession implements AutoCloseable {
   private ApiMessage serve(KafkaRequest request, String name, KafkaAnswer answer) {
     front.catchUpUnlessKnown(request.topics().map(front.topics()::find));
     return switch (request.body()) {
-      case MetadataRequest it -> new MetadataAnswers(front, view()).metadata(it);
+      case MetadataRequest it -> new MetadataAnswers(front, view()).metadata(it, answer);
       case FindCoordinatorRequest it -> new MetadataAnswers(front, view()).coordinator(it);
       case ListOffsetsRequest it -> new OffsetAnswers(front, partitions).list(it);
       case FetchRequest it -> fetch(it.data(), answer);

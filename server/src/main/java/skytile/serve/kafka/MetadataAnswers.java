@@ -1,5 +1,6 @@
 package skytile.serve.kafka;
 
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.common.Node;
@@ -19,6 +20,12 @@ import skytile.serve.kafka.BrokerView.Broker;
 
 /** Tells one request of the nodes and the topics, from one view. No request makes a topic. */
 final class MetadataAnswers {
+  /** What a topic takes as objects and in the answer, without its name and partitions. */
+  private static final int TOPIC_BYTES = 256;
+
+  /** The most that a partition takes in the answer, in any version. */
+  private static final int PARTITION_BYTES = 34;
+
   private final KafkaFront front;
   private final BrokerView view;
 
@@ -50,7 +57,18 @@ final class MetadataAnswers {
     return answer;
   }
 
-  MetadataResponseData metadata(MetadataRequest request) {
+  /** It makes room first, since a request of a few bytes may ask for megabytes. */
+  MetadataResponseData metadata(MetadataRequest request, KafkaAnswer room) {
+    List<MetadataRequestTopic> asked = request.isAllTopics() ? List.of() : request.data().topics();
+    front.catchUpUnlessKnown(asked.stream().map(this::find));
+    // Each topic is described once, however often it is named.
+    List<ServedTopic> known =
+        request.isAllTopics()
+            ? List.copyOf(front.topics().all())
+            : asked.stream().flatMap(it -> find(it).stream()).distinct().toList();
+    List<MetadataRequestTopic> missing =
+        asked.stream().filter(it -> find(it).isEmpty()).distinct().toList();
+    room.awaitRoom(known.stream().mapToLong(MetadataAnswers::mostBytes).sum());
     var answer =
         new MetadataResponseData()
             .setClusterId(view.clusterId())
@@ -64,22 +82,13 @@ final class MetadataAnswers {
                   .setHost(node.host())
                   .setPort(node.port()));
     }
-    if (request.isAllTopics()) {
-      front.topics().all().forEach(topic -> answer.topics().add(describe(topic)));
-    } else {
-      // Each topic is described once, or a small request could ask for a huge answer.
-      List<MetadataRequestTopic> asked = request.data().topics();
-      front.catchUpUnlessKnown(asked.stream().map(this::find));
-      asked.stream()
-          .flatMap(it -> find(it).stream())
-          .distinct()
-          .forEach(topic -> answer.topics().add(describe(topic)));
-      asked.stream()
-          .filter(it -> find(it).isEmpty())
-          .distinct()
-          .forEach(it -> answer.topics().add(unknown(it)));
-    }
+    known.forEach(topic -> answer.topics().add(describe(topic)));
+    missing.forEach(it -> answer.topics().add(unknown(it)));
     return answer;
+  }
+
+  private static long mostBytes(ServedTopic topic) {
+    return TOPIC_BYTES + topic.name().length() + (long) PARTITION_BYTES * topic.partitions();
   }
 
   private Optional<ServedTopic> find(MetadataRequestTopic asked) {
@@ -98,19 +107,33 @@ final class MetadataAnswers {
   }
 
   private MetadataResponseTopic describe(ServedTopic topic) {
-    var described =
-        new MetadataResponseTopic().setName(topic.name()).setTopicId(KafkaFront.idOf(topic));
-    for (int partition = 0; partition < topic.partitions(); partition++) {
-      int leader = view.leaderOf(topic, partition);
-      described
-          .partitions()
-          .add(
-              new MetadataResponsePartition()
-                  .setPartitionIndex(partition)
-                  .setLeaderId(leader)
-                  .setReplicaNodes(List.of(leader))
-                  .setIsrNodes(List.of(leader)));
+    return new MetadataResponseTopic()
+        .setName(topic.name())
+        .setTopicId(KafkaFront.idOf(topic))
+        .setPartitions(new Partitions(topic));
+  }
+
+  /** Makes each as it is written, so that they take no heap together. */
+  private final class Partitions extends AbstractList<MetadataResponsePartition> {
+    private final ServedTopic topic;
+
+    Partitions(ServedTopic topic) {
+      this.topic = topic;
     }
-    return described;
+
+    @Override
+    public int size() {
+      return topic.partitions();
+    }
+
+    @Override
+    public MetadataResponsePartition get(int partition) {
+      int leader = view.leaderOf(topic, partition);
+      return new MetadataResponsePartition()
+          .setPartitionIndex(partition)
+          .setLeaderId(leader)
+          .setReplicaNodes(List.of(leader))
+          .setIsrNodes(List.of(leader));
+    }
   }
 }

@@ -1,43 +1,79 @@
 package skytile.serve.kafka;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
 import skytile.limit.Holder;
+import skytile.limit.Limiter;
 import skytile.publish.topic.RecordReader;
 import skytile.publish.topic.ServedTopic;
 
-/** The readers that one connection keeps from one fetch to the next. */
+/**
+ * The readers that one connection keeps from one fetch to the next. A partition has one only once
+ * it has had records to read, and whatever is kept for it counts as the client's input.
+ */
 final class OpenPartitions implements AutoCloseable {
   /** A client leaves a partition out of its fetches while it works through what it has got. */
   static final Duration KEPT = Duration.ofSeconds(30);
 
-  private record Key(ServedTopic topic, int partition) {}
+  /** A reader or a reset with its entry. A stream counts in the limit on those. */
+  private static final int ENTRY_BYTES = 512;
 
-  private record Kept(RecordReader reader, long usedNanos) {}
+  private record Kept(ServedTopic topic, RecordReader reader, long usedNanos) {}
 
   /** Where a partition's reader skips nothing, after its offset was out of range. */
   private final Map<TopicPartition, Long> resets = new HashMap<>();
 
   private final Holder client;
-  private final Map<Key, Kept> readers = new HashMap<>();
+  private final Limiter input;
+  private final Map<TopicPartition, Kept> readers = new HashMap<>();
 
-  OpenPartitions(Holder client) {
+  /** Each covers twice as many entries as the one before, and the first covers one. */
+  private final Deque<Limiter.Permit> permits = new ArrayDeque<>();
+
+  OpenPartitions(Holder client, Limiter input) {
     this.client = client;
+    this.input = input;
   }
 
-  RecordReader reader(ServedTopic topic, int partition) {
-    Key key = new Key(topic, partition);
+  /** Notes that a fetch has named the partition. */
+  void keep(ServedTopic topic, int partition) {
+    var key = new TopicPartition(topic.name(), partition);
     Kept kept = readers.get(key);
-    RecordReader reader = kept == null ? topic.reader(partition, client) : kept.reader;
-    readers.put(key, new Kept(reader, System.nanoTime()));
-    return reader;
+    if (kept != null && kept.topic.equals(topic)) {
+      readers.put(key, new Kept(topic, kept.reader, System.nanoTime()));
+    } else {
+      close(topic.name(), partition);
+    }
+  }
+
+  /** For a partition that has been {@linkplain #keep kept}. It may throw {@code Unavailable}. */
+  RecordReader reader(ServedTopic topic, int partition) {
+    var key = new TopicPartition(topic.name(), partition);
+    if (!readers.containsKey(key)) {
+      makeRoom();
+      readers.put(key, new Kept(topic, topic.reader(partition, client), System.nanoTime()));
+    }
+    return readers.get(key).reader;
+  }
+
+  /** Closes the partition's reader, if it has one. */
+  void close(String topic, int partition) {
+    Kept kept = readers.remove(new TopicPartition(topic, partition));
+    if (kept != null) {
+      kept.reader.close();
+    }
   }
 
   /** Hears that a fetch was out of range, or with nothing, that it was not. */
   void resetTo(ServedTopic topic, int partition, Optional<Long> offset) {
+    if (offset.isPresent()) {
+      makeRoom();
+    }
     resets.compute(new TopicPartition(topic.name(), partition), (_, _) -> offset.orElse(null));
   }
 
@@ -59,11 +95,40 @@ final class OpenPartitions implements AutoCloseable {
         kept.remove();
       }
     }
+    giveBackRoom();
+  }
+
+  /** It may be used again. */
+  void closeReaders() {
+    readers.values().forEach(kept -> kept.reader.close());
+    readers.clear();
+    giveBackRoom();
   }
 
   @Override
   public void close() {
-    readers.values().forEach(kept -> kept.reader.close());
-    readers.clear();
+    resets.clear();
+    closeReaders();
+  }
+
+  /** For one more entry. */
+  private void makeRoom() {
+    if (entries() >= coveredBy(permits.size())) {
+      permits.push(input.take(client, (long) ENTRY_BYTES << permits.size()));
+    }
+  }
+
+  private void giveBackRoom() {
+    while (!permits.isEmpty() && entries() <= coveredBy(permits.size() - 1)) {
+      permits.pop().close();
+    }
+  }
+
+  private int entries() {
+    return readers.size() + resets.size();
+  }
+
+  private static int coveredBy(int permits) {
+    return (1 << permits) - 1;
   }
 }

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -67,15 +68,25 @@ final class RecordBatches implements BaseRecords {
     this.answer = answer;
   }
 
-  /** Adds consecutive records of one exposure. It blocks while a very long history is read. */
-  void add(List<NumberedRecord> records, InExposure place) {
+  /**
+   * Adds consecutive records of one exposure, up to the first whose value is past the limit, and
+   * says how many. It blocks while an alert that is not at hand is read.
+   */
+  int add(List<NumberedRecord> records, InExposure place, long limitBytes) {
     byte[] headers = headersOf(place.timeline());
     List<Content> contents = new ArrayList<>(records.size());
     for (NumberedRecord next : records) {
+      Optional<List<byte[]>> value = next.valueWithin(limitBytes);
+      if (value.isEmpty()) {
+        break;
+      }
       byte[] key = ByteBuffer.allocate(Long.BYTES).putLong(next.key()).array();
-      contents.add(new Content(key, next.value().get(), headers));
+      contents.add(new Content(key, value.get(), headers));
     }
-    write(records.getFirst().offset(), place.millis(), contents, /* isMarker= */ false);
+    if (!contents.isEmpty()) {
+      write(records.getFirst().offset(), place.millis(), contents, /* isMarker= */ false);
+    }
+    return contents.size();
   }
 
   /**

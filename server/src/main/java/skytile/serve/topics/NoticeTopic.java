@@ -113,7 +113,7 @@ final class NoticeTopic implements ServedTopic {
       var known = (NumberedNotices) offsets;
       Notice notice = known.at(offset);
       byte[] json = Json.bytes(known.jsonAt(offset));
-      return List.of(new NumberedRecord(offset, notice.number(), json.length, () -> List.of(json)));
+      return List.of(NumberedRecord.of(offset, notice.number(), json));
     };
   }
 }

@@ -1,0 +1,109 @@
+package skytile.serve.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import skytile.limit.Holder;
+import skytile.limit.Limiter;
+import skytile.publish.offsets.TopicOrigin;
+import skytile.publish.topic.ServedTopic;
+import skytile.publish.topic.TopicDefinition;
+import skytile.publish.topic.ValueFormat;
+import skytile.world.Allocation;
+import skytile.world.Await;
+import skytile.world.Unavailable;
+
+/** What a request of a few bytes can have a node make is counted first. */
+class ManyPartitionsTest {
+  private static final int TOPICS = 40;
+  private static final int PARTITIONS = 256;
+
+  private final KafkaLimits limits = TestFronts.usualLimits();
+  private final MadeUpSurvey survey = new MadeUpSurvey();
+  private final TestFronts fronts = new TestFronts(1, survey, survey, () -> limits);
+
+  ManyPartitionsTest() {
+    fronts.serve(
+        IntStream.range(0, TOPICS)
+            .mapToObj(
+                it ->
+                    new TopicDefinition(
+                        "t" + it,
+                        PARTITIONS,
+                        TopicOrigin.FOUNDING,
+                        Optional.empty(),
+                        true,
+                        ValueFormat.AVRO))
+            .toArray(TopicDefinition[]::new));
+  }
+
+  @AfterEach
+  void close() {
+    fronts.close();
+  }
+
+  @Test
+  void aListingWaitsForRoomAndIsThenWholeInEveryVersion() throws Exception {
+    var all = new MetadataRequestData().setTopics(null);
+    try (var client = new RawKafkaClient(fronts.port(0))) {
+      for (int version = 1; version <= 12; version++) {
+        try (var _ = limits.unsent().take(Holder.NODE, Long.MAX_VALUE)) {
+          client.send(RawKafkaClient.bytesOf(all, version));
+          Await.until("the request to be decoded", () -> limits.input().used() > 500);
+        }
+        assertThat(client.receive(all, version, MetadataResponseData.class).topics())
+            .hasSize(TOPICS)
+            .allSatisfy(
+                topic ->
+                    assertThat(topic.partitions().stream().map(it -> it.partitionIndex()))
+                        .containsExactlyElementsOf(
+                            IntStream.range(0, PARTITIONS).boxed().toList()));
+        Await.until("the answer to be sent", () -> limits.unsent().used() == 0);
+      }
+    }
+  }
+
+  @Test
+  void aListingTakesNoMoreHeapThanItHasRoomFor() {
+    KafkaFront front = fronts.front(0);
+    var all = new MetadataRequest(new MetadataRequestData().setTopics(null), (short) 12);
+    var answers = new MetadataAnswers(front, front.view().get());
+    try (var first = new KafkaAnswer(limits.unsent(), Holder.NODE);
+        var second = new KafkaAnswer(limits.unsent(), Holder.NODE)) {
+      var _ = answers.metadata(all, first);
+
+      long made = Allocation.of(() -> answers.metadata(all, second));
+
+      assertThat(made).isLessThan(second.reserved());
+    }
+  }
+
+  @Test
+  void whatIsKeptForPartitionsCountsAndIsGivenBack() {
+    Limiter input = new Limiter("input", 64 << 10);
+    ServedTopic topic = fronts.front(0).topics().find("t0").orElseThrow();
+    try (var open = new OpenPartitions(Holder.NODE, input)) {
+      IntStream.range(0, PARTITIONS).forEach(it -> open.keep(topic, it));
+      assertThat(input.used()).isZero();
+
+      assertThatThrownBy(() -> IntStream.range(0, PARTITIONS).forEach(it -> open.reader(topic, it)))
+          .isInstanceOf(Unavailable.class);
+      open.closeReaders();
+      assertThat(input.used()).isZero();
+
+      assertThatThrownBy(
+              () ->
+                  IntStream.range(0, PARTITIONS)
+                      .forEach(it -> open.resetTo(topic, it, Optional.of(0L))))
+          .isInstanceOf(Unavailable.class);
+    }
+    assertThat(input.used()).isZero();
+  }
+}
