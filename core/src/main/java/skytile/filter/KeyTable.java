@@ -58,24 +58,30 @@ final class KeyTable {
     }
   }
 
-  /** Looks up each row's key. A run of equal keys counts as one, so wide cones cost little. */
-  void find(long[] keys, Finder finder) {
+  /**
+   * Looks up each row's key, and says how many links it has followed. It stops soon after they are
+   * too many. A run of equal keys counts as one, so wide cones cost little.
+   */
+  long find(long[] keys, long mostLinks, Finder finder) {
     // In a loop of their own, the reads of many buckets wait for memory together.
     int[] chains = new int[keys.length];
     for (int row = 0; row < keys.length; row++) {
       chains[row] = chain(Keys.hashOf(keys[row]));
     }
-    for (int from = 0, to = 0; from < keys.length; from = to) {
+    long followed = 0;
+    for (int from = 0, to = 0; from < keys.length && followed <= mostLinks; from = to) {
       long key = keys[from];
       while (to < keys.length && keys[to] == key) {
         to++;
       }
       for (int link = chains[from]; link != 0; link = links[link + NEXT]) {
+        followed++;
         if (links[link] == Keys.hashOf(key) && (Keys.marksOf(key) & ~links[link + MARKS]) == 0) {
           finder.found(links[link + SLOT], from, to);
         }
       }
     }
+    return followed;
   }
 
   /** The first link of the chain that may have this hash, or 0. */

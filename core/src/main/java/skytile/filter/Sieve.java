@@ -2,11 +2,13 @@ package skytile.filter;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
@@ -33,6 +35,16 @@ public final class Sieve {
 
   /** A keyed check of this many steps is a search, and no mere comparison. */
   private static final int SEARCH_STEPS = 8;
+
+  /** What it costs to follow a link of the table, and to note its rows. */
+  private static final int LINK_STEPS = 16;
+
+  /** Ends the turn of an entry whose next test would take it past its share. */
+  private static final class PastShare extends RuntimeException {
+    PastShare() {
+      super(null, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    }
+  }
 
   private final long version;
   private final @Nullable Member[] members;
@@ -79,31 +91,52 @@ public final class Sieve {
 
   /** Takes rows in any order, and is quickest if neighbours on the sky are side by side. */
   public Sifted sift(AlertColumns alerts) {
-    return sift(alerts, Integer.MAX_VALUE);
+    return sift(alerts, new Hits(Integer.MAX_VALUE, Long.MAX_VALUE, () -> false));
   }
 
   /**
    * The same, but it gives up on each entry that passes more rows than this, or that has its own
-   * cones or regions searched for several times as many, or whose catalogue cannot be read.
+   * cones or regions searched for several times as many, or whose catalogue cannot be read. If all
+   * together would cost a row over {@link FilterIndex#MAX_STEPS}, it also gives up on those that
+   * take more than an equal share of that.
    */
   public Sifted sift(AlertColumns alerts, int maxRows) {
-    Hits hits = new Hits(maxRows);
+    return sift(alerts, maxRows, () -> false);
+  }
+
+  /** The same, and once it is overdue it gives up on every entry that needs more work. */
+  public Sifted sift(AlertColumns alerts, int maxRows, BooleanSupplier isOverdue) {
+    long steps = (long) FilterIndex.MAX_STEPS * Math.max(BLOCK_ROWS, alerts.size());
+    return sift(alerts, new Hits(maxRows, steps, isOverdue));
+  }
+
+  private Sifted sift(AlertColumns alerts, Hits hits) {
     for (int first = 0; first < alerts.size(); first += BLOCK_ROWS) {
       int size = Math.min(BLOCK_ROWS, alerts.size() - first);
-      new Block(new TestedRows(alerts, first, null, size, null)).sift(hits);
+      new Block(new TestedRows(alerts, first, null, size, null), hits).sift();
     }
     return hits.sifted();
   }
 
-  /** The rows that each entry has passed so far. */
+  /** The rows that each entry has passed so far, and what that has cost. */
   private final class Hits {
     private final @Nullable IntArrayList[] byNumber = new IntArrayList[members.length];
     private final int[] searched = new int[members.length];
     private final int maxRows;
     final BitSet broad = new BitSet();
 
-    Hits(int maxRows) {
+    final SharedWork tests;
+    final SharedWork lookUps;
+    final BooleanSupplier isOverdue;
+
+    /** The probes whose keys so many checks have that those are tested as if they had none. */
+    final Set<Form> crowded = new HashSet<>();
+
+    Hits(int maxRows, long steps, BooleanSupplier isOverdue) {
       this.maxRows = maxRows;
+      this.isOverdue = isOverdue;
+      tests = new SharedWork(steps, members.length);
+      lookUps = new SharedWork(steps / LINK_STEPS, probes.size());
     }
 
     void add(int number, int first, BitSet rows, int searches) {
@@ -141,6 +174,7 @@ public final class Sieve {
   /** What is known so far of the checks in some rows. */
   private final class Block implements Gate.Judge {
     private final TestedRows batch;
+    private final Hits hits;
     private final BitSet none = new BitSet();
 
     /** The checks that are known to be true in no row. */
@@ -155,20 +189,25 @@ public final class Sieve {
     /** The rows that each check was tested on, or for its lowest rung, all of a ladder's checks. */
     private final short[] spent = new short[slots];
 
-    /** The rows that were searched for on behalf of the entry at hand. */
+    /** The number of the entry at hand. */
+    private int number;
+
+    /** The rows that were searched for on its behalf. */
     private int searches;
 
     /** Whether a catalogue could not be read. That must not hold up the filters that need none. */
     private boolean lacksCatalog;
 
-    Block(TestedRows batch) {
+    Block(TestedRows batch, Hits hits) {
+      this.hits = hits;
       this.batch = batch;
       idle.or(keyedSlots);
       // A probe of a filter that was being added or removed may read a column that is not there.
-      for (Probe probe : probes) {
+      for (int probe = 0; probe < probes.size(); probe++) {
+        Form form = probes.get(probe).form();
         try {
-          if ((probe.form().fields & ~fields) == 0) {
-            lookUp(probe);
+          if ((form.fields & ~fields) == 0 && !hits.crowded.contains(form) && !lookUp(probe)) {
+            hits.crowded.add(form);
           }
         } catch (Unavailable _) {
           lacksCatalog = true;
@@ -176,9 +215,9 @@ public final class Sieve {
       }
     }
 
-    void sift(Hits hits) {
+    void sift() {
       BitSet rows = new BitSet(batch.size());
-      for (int number = 0; number < members.length; number++) {
+      for (number = 0; number < members.length; number++) {
         Member member = members[number];
         if (member == null || hits.broad.get(number)) {
           continue;
@@ -195,18 +234,28 @@ public final class Sieve {
         } catch (Unavailable _) {
           lacksCatalog = true;
           hits.giveUp(number);
+        } catch (PastShare _) {
+          hits.giveUp(number);
         }
       }
     }
 
-    private void lookUp(Probe probe) {
+    /** False if it has found only some of the candidates. */
+    private boolean lookUp(int index) {
+      if (hits.isOverdue.getAsBoolean()) {
+        return false;
+      }
+      Probe probe = probes.get(index);
       long[] values = probe.value().values().apply(batch).values();
       int rowMask = Comparison.rowMask(values.length);
       long[] keys = new long[batch.size()];
       for (int row = 0; row < keys.length; row++) {
         keys[row] = probe.keyOf(values[row & rowMask]);
       }
-      table.find(keys, this::addCandidates);
+      long mostLinks = hits.lookUps.leftFor(index);
+      long links = table.find(keys, mostLinks, this::addCandidates);
+      hits.lookUps.charge(index, links);
+      return links <= mostLinks;
     }
 
     private void addCandidates(int slot, int from, int to) {
@@ -222,7 +271,16 @@ public final class Sieve {
 
     @Override
     public @Nullable BitSet atMost(Check check) {
+      if (!hits.crowded.isEmpty() && !settled.get(check.slot()) && isCrowded(check)) {
+        return null;
+      }
       return idle.get(check.slot()) ? none : most[check.slot()];
+    }
+
+    private boolean isCrowded(Check check) {
+      Keys keys = check.keys();
+      return keys != null
+          && keys.probes().stream().map(Probe::form).anyMatch(hits.crowded::contains);
     }
 
     /**
@@ -243,8 +301,11 @@ public final class Sieve {
       }
       Ladder ladder = check.rung() == null ? null : ladders.get(check.rung().side());
       int account = ladder == null ? check.slot() : ladder.slots()[0];
-      spent[account] += (short) (START_ROWS + rows.cardinality());
-      if (spent[account] < batch.size()) {
+      int ownRows = START_ROWS + rows.cardinality();
+      boolean isAlone = spent[account] + ownRows < batch.size();
+      charge((long) check.condition().form().steps * (isAlone ? ownRows : batch.size()));
+      if (isAlone) {
+        spent[account] += (short) ownRows;
         check.test(batch, rows);
         return;
       }
@@ -256,8 +317,15 @@ public final class Sieve {
       rows.and(Objects.requireNonNull(most[check.slot()]));
     }
 
+    private void charge(long steps) {
+      if (steps > hits.tests.leftFor(number) || hits.isOverdue.getAsBoolean()) {
+        throw new PastShare();
+      }
+      hits.tests.charge(number, steps);
+    }
+
     private void settle(Check check) {
-      BitSet rows = most[check.slot()];
+      BitSet rows = atMost(check); // Never the shared empty set, since some rows are left.
       if (rows == null) {
         rows = new BitSet(batch.size());
         rows.set(0, batch.size());
@@ -269,9 +337,7 @@ public final class Sieve {
     private void settle(BitSet rows, int slot) {
       most[slot] = rows;
       settled.set(slot);
-      if (rows.isEmpty()) {
-        idle.set(slot);
-      }
+      idle.set(slot, rows.isEmpty());
     }
   }
 }

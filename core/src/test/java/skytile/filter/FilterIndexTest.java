@@ -1,9 +1,11 @@
 package skytile.filter;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -16,6 +18,8 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
 import skytile.filter.FilterIndex.Entry;
@@ -274,6 +278,56 @@ class FilterIndexTest {
     assertThat(entries)
         .map(index.sieve().sift(alerts, 100)::isBroad)
         .containsExactly(true, true, false, false, false);
+  }
+
+  /** Each is cheap by itself and passes little, but every list has a key of every row. */
+  @ParameterizedTest
+  @ValueSource(strings = {"flags IN (0, 1, %s)", "nHistory IN (0, %s)"})
+  void aCrowdOfListsIsLeftToItselfAndPlainFiltersAreNot(String list) {
+    AlertColumns alerts = Batches.of(3 * Sieve.BLOCK_ROWS, new SplittableRandom(1));
+    Arrays.setAll(alerts.longs(AlertField.FLAGS), row -> row % 2);
+    Arrays.fill(alerts.longs(AlertField.N_HISTORY), 0);
+    Arrays.setAll(alerts.longs(AlertField.OBJECT_ID), row -> row);
+    Arrays.setAll(alerts.doubles(AlertField.FLUX), row -> row % 401 == 0 ? 90_000 : 5000);
+    FilterIndex index = new FilterIndex();
+    List<Entry> crowd =
+        IntStream.range(0, 400)
+            .mapToObj(
+                n ->
+                    IntStream.range(0, 24)
+                        .mapToObj(k -> list.formatted(2 + 24 * n + k))
+                        .collect(joining(" AND ", "", " AND (flux > 80000 OR flux < -80000)")))
+            .map(Where::parse)
+            .map(index::add)
+            .toList();
+    Entry plain = index.add(Where.parse("objectId IN (7, 5000) AND " + list.formatted(99_999)));
+
+    Sifted sifted = index.sieve().sift(alerts, 512);
+
+    assertThat(crowd.stream().filter(sifted::isBroad).count()).isGreaterThan(300);
+    assertThat(sifted.rows(plain)).containsExactly(7, 5000);
+  }
+
+  @Test
+  void whateverASiftKeepsIsRightHoweverManyItGivesUpAndWhenever() {
+    for (int seed = 0; seed < 30; seed++) {
+      Scene scene = new Scene(seed, seed % 10 == 0 ? Sieve.BLOCK_ROWS + 100 : 400);
+      FilterIndex index = new FilterIndex();
+      List<Added> held = Stream.generate(() -> scene.addTo(index)).limit(40).toList();
+      int odds = 2 + seed % 7;
+
+      Sifted sifted =
+          index
+              .sieve()
+              .sift(scene.alerts, Integer.MAX_VALUE, () -> scene.random.nextInt(odds) == 0);
+
+      assertThat(held).anyMatch(it -> sifted.isBroad(it.entry()));
+      for (Added each : held) {
+        assertThat(sifted.rows(each.entry()))
+            .as(each.name())
+            .isEqualTo(sifted.isBroad(each.entry()) ? new int[0] : each.rows());
+      }
+    }
   }
 
   @Test

@@ -5,8 +5,10 @@ import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import skytile.alert.AlertColumns;
 import skytile.filter.Filter;
 import skytile.filter.FilterIndex;
 import skytile.filter.Sieve;
@@ -20,7 +22,8 @@ import skytile.world.Disposable;
  */
 final class StoredHits {
   /**
-   * The sift gives up on a filter that passes more of a sheet, which then scans in its own time.
+   * The sift gives up on a filter that passes more of a sheet, or is too much work. That one then
+   * scans in its own time.
    */
   static final int NARROW_ROWS = 512;
 
@@ -29,6 +32,12 @@ final class StoredHits {
 
   /** So many stay whatever their size, so that those loaded ahead do not push out the next. */
   private static final int LEAST_SHEETS = 8;
+
+  /**
+   * Some searches cost far more than their steps say. So a sift that has had this long for each row
+   * leaves the rest to the filters' own time. It is tens of times what thousands of filters need.
+   */
+  private static final long SIFT_NANOS_A_ROW = 100_000;
 
   private static final class Kept {
     final SheetHits hits;
@@ -50,6 +59,7 @@ final class StoredHits {
   private final CostlyFilters costly = new CostlyFilters();
   private final Supplier<Contents> contents = new Disposable<>(Contents::new);
   private final BooleanSupplier mayReadPrevious;
+  private final LongSupplier nanoTime;
   private final long mostBytes;
   private final int chunkBytes;
 
@@ -58,7 +68,9 @@ final class StoredHits {
    *
    * @param mayReadPrevious whether filters may name the previous detections yet
    */
-  StoredHits(BooleanSupplier mayReadPrevious, long mostBytes, int chunkBytes) {
+  StoredHits(
+      BooleanSupplier mayReadPrevious, LongSupplier nanoTime, long mostBytes, int chunkBytes) {
+    this.nanoTime = nanoTime;
     this.chunkBytes = chunkBytes;
     this.mayReadPrevious = mayReadPrevious;
     this.mostBytes = mostBytes;
@@ -113,7 +125,13 @@ final class StoredHits {
       Sieve sieve = filters.sieve();
       // A sheet that set out before an upgrade ended must not answer for a filter that came after.
       if (sheet.hasPrevious() || !mayReadPrevious.getAsBoolean()) {
-        grow(hits, hits.keep(sieve.sift(sheet.columns(sieve.fields()), NARROW_ROWS)));
+        AlertColumns columns = sheet.columns(sieve.fields());
+        long dueNanos =
+            nanoTime.getAsLong()
+                + SIFT_NANOS_A_ROW * Math.max(SheetHits.STRETCH_ROWS, columns.size());
+        grow(
+            hits,
+            hits.keep(sieve.sift(columns, NARROW_ROWS, () -> nanoTime.getAsLong() - dueNanos > 0)));
       }
     }
   }

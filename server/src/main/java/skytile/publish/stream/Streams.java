@@ -108,7 +108,10 @@ public final class Streams implements AutoCloseable {
     sheets = new Sheets(world, owners, spool, scopes::hasLiveFilters, limits);
     hits =
         new StoredHits(
-            owners::knowPrevious, limits.live().sheetCacheBytes() / 2, limits.chunkBytes());
+            owners::knowPrevious,
+            world.loop()::nanoTime,
+            limits.live().sheetCacheBytes() / 2,
+            limits.chunkBytes());
     maker =
         new ChunkMaker(
             world,
