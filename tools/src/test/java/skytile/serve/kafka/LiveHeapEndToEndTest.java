@@ -215,7 +215,11 @@ class LiveHeapEndToEndTest {
         IntStream.range(0, stars * twins)
             .map(row -> row / twins)
             .mapToObj(
-                star -> (150 + star % 30 / 15.0) + "," + (2 + star / 30 / 15.0) + ",5000,100\n")
+                star ->
+                    (150 + star % 30 / 15.0)
+                        + ","
+                        + (2 + Math.floorDiv(star, 30) / 15.0)
+                        + ",5000,100\n")
             .collect(joining("", "ra,dec,flux,fluxErr\n", ""));
     last++;
     var upload = new Upload(last, 61_000 + last / 1000.0, "r", Upload.CSV, rows.getBytes(US_ASCII));
