@@ -41,6 +41,9 @@ In a gap it leads to rank 0 of the next range, as before. What counts as lost at
 
 Past the end it is refused, but only after a quorum read of the exposures, timelines and topics, since the consumer may come from a faster node. A stock consumer answers the refusal by asking for the end on the same connection. It is told the start, until it fetches again. Java and librdkafka then read everything under `latest`.
 
+That was not enough. In a record with wrong clocks, a stock librdkafka skipped 220 alerts of two partitions. It was refused just before its group rebalanced, read on from its commits, and after a kill jumped to the true end. Its question had probably waited behind a fetch, been outdated by the rebalance, and been asked again. With debug logs, an assignment 0.15 to 0.4 s after a refusal did just that in four of four tries, and in none after this change.
+So fetches do not wait while a question is due, it is answered even if the partition has moved, and a consumer that goes on from elsewhere is told that place for 10 s more.
+
 The manual advised a seek to a fork's *time* to repeat less. Records bear their exposures' times, and exposures that are sent again are older than the fork, so that seek skipped them. The advice now names the last exposure that the fork kept.
 
 ## Doubles among the offsets of 5.0.0
@@ -59,5 +62,5 @@ So such a position is refused only while it lies past the end.
 
 - A program that itself keeps a high offset of 5.0.0 as a double can miss up to half the spacing of doubles, as above.
 - Ranges that know nothing of each other are kept apart by chance. Two restores of one backup share a slot once in 1,024 if their clocks show the same time to within the dial's precision, and once in 262,144 if both are behind. A large topic spans many slots, which raises both.
-- A consumer whose connection breaks between the refusal and its question goes to the end under `latest`. Its client logs the reset.
+- A consumer that asks on another connection than the one that was refused, as when that node dies just then, goes to the end under `latest`. Its client logs the reset.
 - The survey forgets removed declarations after 512 KiB of them. A topic that is then made again may lie lower than one of 5.0.0.

@@ -13,3 +13,4 @@
 **Test.** `KafkaConsumersTest.aConsumerWhoseOffsetWasNeverGivenOutSkipsNothing`, with Java and librdkafka under both policies, and the model's surveys that are founded anew.
 
 Two older tests changed. `aConsumerThatIsAheadOfTheNodeWaits` had its consumer ahead of the whole survey, which is this bug, and now has it ahead of its node. `TopicsEndToEndTest` counts the notices' offsets from the first, and not from 0.
+The script of [wrong-clock-expires-commits](wrong-clock-expires-commits.md) expects its commits to add up to 1,200 in its set-up. Its copy first subtracts the earliest offset from each.

@@ -1,8 +1,8 @@
 package skytile.serve.kafka;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -87,17 +87,16 @@ final class FetchedPartition {
 
   /** To wait past the end would skip the alerts that fill the difference. */
   private void requireInRange(ServedTopic topic, PartitionOffsets offsets) {
-    Optional<Long> reset =
-        offset > offsets.end(partition)
-            ? Optional.of(Resumption.ofRefused(offsets, partition, offset))
-            : Optional.empty();
-    if (reset.isPresent() && !topic.equals(fetch.front().led(name, partition))) {
+    var asked = new TopicPartition(name, partition);
+    if (offset <= offsets.end(partition)) {
+      fetch.open().refusals().fetched(asked, offset, offset == offsets.start());
+      return;
+    }
+    if (!topic.equals(fetch.front().led(name, partition))) {
       throw new Unavailable("the topic has just been made again");
     }
-    fetch.open().resetTo(topic, partition, reset);
-    if (reset.isPresent()) {
-      throw Errors.OFFSET_OUT_OF_RANGE.exception();
-    }
+    fetch.open().refusals().refused(asked, Resumption.ofRefused(offsets, partition, offset));
+    throw Errors.OFFSET_OUT_OF_RANGE.exception();
   }
 
   private Step bridge(OffsetPlace.InGap gap) {

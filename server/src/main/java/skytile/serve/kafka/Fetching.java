@@ -71,7 +71,7 @@ record Fetching(
   }
 
   private void gather(List<FetchedPartition> partitions, CompletableFuture<?> abandoned) {
-    long endNanos = deadlineNanos;
+    long endNanos = open.refusals().awaitsQuestion() ? System.nanoTime() : deadlineNanos;
     while (true) {
       List<CompletableFuture<?>> news = new ArrayList<>(List.of(abandoned));
       boolean hasMore = false;

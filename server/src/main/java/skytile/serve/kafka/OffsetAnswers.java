@@ -1,5 +1,6 @@
 package skytile.serve.kafka;
 
+import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
@@ -52,11 +53,17 @@ final class OffsetAnswers {
 
   private void fill(ListOffsetsPartitionResponse found, String name, ListOffsetsPartition asked) {
     int partition = asked.partitionIndex();
+    Optional<Long> safeEnd = open.refusals().endOf(partitionOf(name, asked));
+    // Even if the partition has moved meanwhile, since its next leader knows of no refusal.
+    if (asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP && safeEnd.isPresent()) {
+      found.setOffset(safeEnd.get());
+      return;
+    }
     ServedTopic topic = front.led(name, partition);
     if (asked.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
       found.setOffset(topic.offsetsThrough(0, deadlineNanos).start());
     } else if (asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
-      found.setOffset(open.reset(topic, partition).orElseGet(() -> fresh.of(topic).end(partition)));
+      found.setOffset(fresh.of(topic).end(partition));
     } else if (asked.timestamp() >= 0) {
       fresh
           .of(topic)

@@ -5,8 +5,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
-import org.apache.kafka.common.TopicPartition;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
 import skytile.publish.topic.RecordReader;
@@ -25,9 +23,7 @@ final class OpenPartitions implements AutoCloseable {
 
   private record Kept(ServedTopic topic, RecordReader reader, long usedNanos) {}
 
-  /** Where a partition's reader skips nothing, after its offset was out of range. */
-  private final Map<TopicPartition, Long> resets = new HashMap<>();
-
+  private final Refusals refusals = new Refusals(System::nanoTime);
   private final Holder client;
   private final Limiter input;
   private final Map<TopicPartition, Kept> readers = new HashMap<>();
@@ -69,6 +65,7 @@ final class OpenPartitions implements AutoCloseable {
     }
   }
 
+<<<<<<< HEAD
   /** Hears that a fetch was out of range, or with nothing, that it was not. */
   void resetTo(ServedTopic topic, int partition, Optional<Long> offset) {
     if (offset.isPresent()) {
@@ -83,6 +80,10 @@ final class OpenPartitions implements AutoCloseable {
    */
   Optional<Long> reset(ServedTopic topic, int partition) {
     return Optional.ofNullable(resets.get(new TopicPartition(topic.name(), partition)));
+=======
+  Refusals refusals() {
+    return refusals;
+>>>>>>> 605262e2 (Tell a refused consumer a safe end through a rebalance too)
   }
 
   /** Closes those that no recent fetch has named. */
