@@ -95,7 +95,7 @@ final class FetchedPartition {
     if (!topic.equals(fetch.front().led(name, partition))) {
       throw new Unavailable("the topic has just been made again");
     }
-    fetch.open().refusals().refused(asked, Resumption.ofRefused(offsets, partition, offset));
+    fetch.open().refuse(asked, Resumption.ofRefused(offsets, partition, offset));
     throw Errors.OFFSET_OUT_OF_RANGE.exception();
   }
 

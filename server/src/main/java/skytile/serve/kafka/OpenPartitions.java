@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
 import skytile.publish.topic.RecordReader;
@@ -18,7 +19,7 @@ final class OpenPartitions implements AutoCloseable {
   /** A client leaves a partition out of its fetches while it works through what it has got. */
   static final Duration KEPT = Duration.ofSeconds(30);
 
-  /** A reader or a reset with its entry. A stream counts in the limit on those. */
+  /** A reader or a refusal with its entry. A stream counts in the limit on those. */
   private static final int ENTRY_BYTES = 512;
 
   private record Kept(ServedTopic topic, RecordReader reader, long usedNanos) {}
@@ -65,25 +66,14 @@ final class OpenPartitions implements AutoCloseable {
     }
   }
 
-<<<<<<< HEAD
-  /** Hears that a fetch was out of range, or with nothing, that it was not. */
-  void resetTo(ServedTopic topic, int partition, Optional<Long> offset) {
-    if (offset.isPresent()) {
-      makeRoom();
-    }
-    resets.compute(new TopicPartition(topic.name(), partition), (_, _) -> offset.orElse(null));
+  /** Notes a fetch that was out of range. It may throw {@code Unavailable}. */
+  void refuse(TopicPartition partition, long safeEnd) {
+    makeRoom();
+    refusals.refused(partition, safeEnd);
   }
 
-  /**
-   * A stock consumer whose offset is out of range asks for the end, and would skip all before it.
-   * So until it has fetched again, this is the end that it is told.
-   */
-  Optional<Long> reset(ServedTopic topic, int partition) {
-    return Optional.ofNullable(resets.get(new TopicPartition(topic.name(), partition)));
-=======
   Refusals refusals() {
     return refusals;
->>>>>>> 605262e2 (Tell a refused consumer a safe end through a rebalance too)
   }
 
   /** Closes those that no recent fetch has named. */
@@ -108,7 +98,7 @@ final class OpenPartitions implements AutoCloseable {
 
   @Override
   public void close() {
-    resets.clear();
+    refusals.clear();
     closeReaders();
   }
 
@@ -126,7 +116,7 @@ final class OpenPartitions implements AutoCloseable {
   }
 
   private int entries() {
-    return readers.size() + resets.size();
+    return readers.size() + refusals.size();
   }
 
   private static int coveredBy(int permits) {

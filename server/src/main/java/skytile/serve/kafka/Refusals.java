@@ -63,6 +63,14 @@ final class Refusals {
         .anyMatch(it -> it instanceof Refused at && isWithin(HURRY, at.atNanos));
   }
 
+  int size() {
+    return doubts.size();
+  }
+
+  void clear() {
+    doubts.clear();
+  }
+
   private boolean isWithin(Duration time, long ofNanos) {
     return nanos.getAsLong() - ofNanos < time.toNanos();
   }

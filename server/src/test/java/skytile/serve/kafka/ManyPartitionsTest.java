@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -101,7 +102,7 @@ class ManyPartitionsTest {
       assertThatThrownBy(
               () ->
                   IntStream.range(0, PARTITIONS)
-                      .forEach(it -> open.resetTo(topic, it, Optional.of(0L))))
+                      .forEach(it -> open.refuse(new TopicPartition(topic.name(), it), 0)))
           .isInstanceOf(Unavailable.class);
     }
     assertThat(input.used()).isZero();
