@@ -39,3 +39,4 @@ The key is no part of what a receipt names. It is given and used only at the fea
 
 **Tests.** `EditionsTest.aReceiptFindsItsOrdersAmongManyOthers` was expected to fail. It now runs at the new level, passes, and also tries random subsets of 1,200 to 6,000 orders. `besideRelease50AReceiptHasNoKeyAndItsKeyIsNotUsed` shows the old refusal without the key.
 `LossSimulation` bounded a receipt at 13,200 characters. It now holds the text without the key to that bound, and the key to exactly its 1,371.
+The Java client wrote each `~` as `%7E`, which could take two such receipts past the line's limit even without keys. It no longer does (`QueryStringTest`).

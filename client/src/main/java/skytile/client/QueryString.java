@@ -12,7 +12,12 @@ public final class QueryString {
 
   public static String encode(Map<String, String> parameters) {
     return parameters.entrySet().stream()
-        .map(each -> each.getKey() + "=" + URLEncoder.encode(each.getValue(), UTF_8))
+        .map(each -> each.getKey() + "=" + escaped(each.getValue()))
         .collect(joining("&"));
+  }
+
+  /** A tilde needs no escape, and two long receipts have too many to fit in a request with one. */
+  private static String escaped(String value) {
+    return URLEncoder.encode(value, UTF_8).replace("%7E", "~");
   }
 }
