@@ -234,6 +234,11 @@ public final class Peers {
         });
   }
 
+  /** The same, to another node whose address need not be known, and is not learnt. */
+  public <R> CompletableFuture<R> call(Member member, Request<R> request, Duration limit) {
+    return call(member.id(), limit, wanted -> send(member, encode(request), wanted));
+  }
+
   /** The same, to another node. */
   public <R> CompletableFuture<R> call(int node, Encoded<R> message, Duration limit) {
     return call(node, limit, wanted -> send(node, message, wanted));
@@ -283,9 +288,14 @@ public final class Peers {
   private CompletableFuture<Object> send(
       int node, Encoded<?> message, CompletableFuture<?> wanted) {
     Member member = members.get(node);
-    if (member == null) {
-      return Futures.unavailable("the address of node " + node + " is not known yet");
-    }
+    return member == null
+        ? Futures.unavailable("the address of node " + node + " is not known yet")
+        : send(member, message, wanted);
+  }
+
+  private CompletableFuture<Object> send(
+      Member member, Encoded<?> message, CompletableFuture<?> wanted) {
+    int node = member.id();
     Request<?> request = message.request;
     long startNanos = loop.nanoTime();
     CompletableFuture<Reply> sent =

@@ -48,6 +48,7 @@ final class LeaderDuties {
     CHANGE_VOTERS,
     SET_VOTERS,
     TRY_LINK,
+    SHOW_LOG,
     HAND_OVER
   }
 
@@ -74,6 +75,7 @@ final class LeaderDuties {
   private final HomeReceipts homeReceipts;
   private final Set<Task> underWay = new HashSet<>();
   private List<Member> votersOfLog = List.of();
+  private int showings;
 
   /** The log counts a new voter before the others know of it, and could elect with it. */
   private List<Integer> joining = List.of();
@@ -249,6 +251,7 @@ final class LeaderDuties {
         && headway.hasMoved()) {
       start(Task.TRY_LINK, () -> tryLink(map));
     }
+    showLogToNextAbsent(map);
     noteAcknowledged();
     raiseWatermark(map);
     // The map says who should vote, so a change that a deposed leader began is finished here.
@@ -290,6 +293,18 @@ final class LeaderDuties {
               joining = List.of();
             },
             world.loop());
+  }
+
+  /** A member that no leader hears may be leading a history of its own. Voters hear from Raft. */
+  private void showLogToNextAbsent(ClusterMap map) {
+    List<Member> absent =
+        absences.stream()
+            .filter(it -> !map.voters().contains(it.node()))
+            .flatMap(it -> map.member(it.node()).stream())
+            .toList();
+    if (!absent.isEmpty()) {
+      start(Task.SHOW_LOG, () -> log.showTo(absent.get(Math.floorMod(showings++, absent.size()))));
+    }
   }
 
   /** A backlog that moves may still go at the pace of this node's link. It ends after a rest. */

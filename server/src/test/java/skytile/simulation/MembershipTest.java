@@ -45,6 +45,22 @@ class MembershipTest {
   }
 
   @Test
+  void theLeaderShowsItsLogToEachAbsentMemberWithoutAVote() {
+    Site.Machine newcomer = site.machines.getLast();
+    assertThat(ask(survey -> survey.putMember(newcomer.member))).isEqualTo(true);
+    site.timeline.rest(Duration.ofSeconds(30));
+    site.log.shownTo.clear();
+    site.timeline.rest(Duration.ofSeconds(5));
+    assertThat(site.log.shownTo).isEmpty();
+
+    newcomer.life.kill();
+    site.timeline.rest(Duration.ofSeconds(5));
+
+    assertThat(site.log.shownTo).containsExactly(newcomer.member.id());
+    site.close();
+  }
+
+  @Test
   void aNodeIsNotLetGoWhileTheLogStillCountsItsVote() {
     Member old = site.first.members().getFirst();
     site.timeline.rest(Duration.ofSeconds(3));

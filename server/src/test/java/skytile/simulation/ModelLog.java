@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import skytile.cluster.Member;
@@ -53,6 +55,9 @@ final class ModelLog {
 
   /** How long an entry takes at least, as when the other voters are far away. */
   long commitNanos;
+
+  /** The members to which a leader has shown its log. */
+  final Set<Integer> shownTo = new TreeSet<>();
 
   /** As when a new voter is slow to catch up. */
   boolean refusesNewVoters;
@@ -351,6 +356,12 @@ final class ModelLog {
         folder.snapshot = snapshot;
         trims++;
       }
+    }
+
+    @Override
+    public CompletableFuture<Void> showTo(Member absent) {
+      shownTo.add(absent.id());
+      return CompletableFuture.completedFuture(null);
     }
 
     @Override

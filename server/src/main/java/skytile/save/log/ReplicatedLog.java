@@ -103,6 +103,14 @@ public interface ReplicatedLog {
    */
   default void preferOthersTo(List<Integer> voters) {}
 
+  /**
+   * Shows where this log stands to a member that does not vote. It may have booted on a copy from
+   * when it was the only voter, and then stops leading. Completes once it has answered, or not.
+   */
+  default CompletableFuture<Void> showTo(Member absent) {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** On the leader, the ids of the voters that the log counts now. */
   List<Integer> voters();
 

@@ -248,6 +248,13 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Void> showTo(Member absent) {
+    return inSession(Session::standing)
+        .thenCompose(own -> inquiry.show(own, Voter.of(absent)))
+        .handle((_, _) -> null);
+  }
+
+  @Override
   public void preferOthersTo(List<Integer> voters) {
     deference.hear(voters);
   }

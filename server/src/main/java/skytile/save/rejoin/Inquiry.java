@@ -105,7 +105,12 @@ public final class Inquiry {
             });
   }
 
-  /** The same, for a node whose standing already has all that it knows. */
+  /** Lets a node that has no say in this one's entry sight its standing. */
+  public CompletableFuture<?> show(LogStanding own, Voter to) {
+    return peers.call(to.asPeer(), new Ask(cluster, self, own), Timeouts.SILENT);
+  }
+
+  /** Asks all, for a node whose standing already has all that it knows. */
   public CompletableFuture<Guard> askAll(LogStanding own) {
     return askAll(own, HighWaterMark.NONE, List.of());
   }

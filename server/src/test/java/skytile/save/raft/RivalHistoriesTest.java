@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -177,6 +178,28 @@ class RivalHistoriesTest {
       voters.lose(call -> call.from() == 0 || (call.to() == 0 && call.kind().endsWith("Ask")));
 
       voters.await("the wait", () -> first.log().waitingFor().contains("waiting for node"));
+    }
+  }
+
+  @Test
+  void orWhenALeaderShowsItsLogAfterTheVoteHasMovedAway() throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      grow(voters, 0, 1, 2);
+      voters.stop(0);
+      voters.changeTo(1, 2);
+      rollBack(voters);
+      voters.lose(call -> call.from() == 0 || call.to() == 0);
+      Node first = voters.start(0);
+      voters.await("it to lead", () -> first.copy().term() > 0);
+      voters.lose(call -> call.from() == 0);
+
+      voters.await(
+          "the wait",
+          () -> {
+            Stream.of(1, 2)
+                .forEach(id -> voters.node(id).log().showTo(Voters.members(0).getFirst()).join());
+            return first.log().waitingFor().contains("waiting for node");
+          });
     }
   }
 
