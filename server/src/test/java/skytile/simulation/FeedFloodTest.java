@@ -53,6 +53,7 @@ class FeedFloodTest {
                     case "decided" -> decided;
                     case "map" -> Optional.of(site.first);
                     case "lastWord" -> Optional.empty();
+                    case "surveyHas" -> true;
                     case "nextRecipe" -> Recipe.NEWEST;
                     case "heardOutlook" -> Optional.empty();
                     case "outlook" -> new CompletableFuture<>();
