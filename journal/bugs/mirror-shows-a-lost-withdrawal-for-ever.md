@@ -13,7 +13,7 @@ Reading the same code found three more, each now with a test:
 
 - An outlook from just before the mirror's last row was ignored, and still counted as fresh. In a backlog a ready mirror could lack a declaration.
 - A row that took the mirror back to an earlier timeline left it the later one's declarations, whose numbers then outranked the right ones.
-- A mirror stayed ready while only a row named its timeline. The rows of a backup that spans a promotion do that to a new mirror, which fits a tester's one sighting of a ready mirror with other timelines than its cluster's.
+- A mirror stayed ready while only a row named its timeline. The rows of a backup that spans a promotion do that to a new mirror, as a tester had seen once. Four of four new mirrors of 5.0.0 were ready on the wrong timeline for about half a second, and none of four is now. No test of the suite has that whole case.
 
 **Cost.** A mirror that has followed the fork no longer has the lost order. It logs the exposure, the chips and the reason.
 
