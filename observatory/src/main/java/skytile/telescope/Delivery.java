@@ -71,7 +71,11 @@ record Delivery(Staged staged, Numbering plan, UnitsHistory units) implements Cl
           to.client.isPresent() && Numbering.mayMeetASkip(staged.groups(), to.lastSaved)
               ? SurveySkips.of(to.client.get())
               : SurveySkips.NONE;
-      Numbering plan = Numbering.of(staged.groups(), saved, skips);
+      PastNumbers past =
+          PastNumbers.of(
+              to.receipts.lostAfter(to.lastSaved),
+              settings.has(Option.SAME_TIME) ? UnitsHistory.NONE : to.columns.units());
+      Numbering plan = Numbering.of(staged.groups(), saved, skips, past);
       List<Step> news = Resends.newsIn(plan, to.receipts);
       if (!settings.has(Option.SAME_TIME)) {
         SameTimes.check(plan, news, saved);

@@ -37,6 +37,11 @@ record Numbering(List<Step> repeats, List<Step> fresh, SurveySkips skips) {
       return group.stamp.id() == id;
     }
 
+    /** Its receipt then tells the cluster what it follows. */
+    boolean wasSaved() {
+      return group.savedMjd.isPresent();
+    }
+
     boolean isRenumbered() {
       return group.ownId != ExposureStamp.NO_ID && group.ownId != id;
     }
@@ -44,12 +49,20 @@ record Numbering(List<Step> repeats, List<Step> fresh, SurveySkips skips) {
 
   static Numbering of(
       List<SpooledExposure> spooled, NavigableMap<Long, SavedExposure> saved, SurveySkips skips) {
+    return of(spooled, saved, skips, PastNumbers.NONE);
+  }
+
+  static Numbering of(
+      List<SpooledExposure> spooled,
+      NavigableMap<Long, SavedExposure> saved,
+      SurveySkips skips,
+      PastNumbers past) {
     Numbering plan = new Numbering(new ArrayList<>(), new ArrayList<>(), skips);
     long lastSaved = saved.isEmpty() ? 0 : saved.lastKey();
     if (keepsIds(spooled)) {
       plan.keepIds(spooled, saved, lastSaved);
     } else {
-      plan.numberOn(spooled, saved, lastSaved);
+      plan.numberOn(spooled, saved, lastSaved, past);
       plan.checkApartInTime(saved);
     }
     return plan;
@@ -95,7 +108,10 @@ record Numbering(List<Step> repeats, List<Step> fresh, SurveySkips skips) {
   }
 
   private void numberOn(
-      List<SpooledExposure> spooled, Map<Long, SavedExposure> saved, long lastSaved) {
+      List<SpooledExposure> spooled,
+      Map<Long, SavedExposure> saved,
+      long lastSaved,
+      PastNumbers past) {
     NavigableMap<Double, List<SavedExposure>> unclaimed = new TreeMap<>();
     saved
         .values()
@@ -114,6 +130,7 @@ record Numbering(List<Step> repeats, List<Step> fresh, SurveySkips skips) {
     for (SpooledExposure group : inOrder) {
       long previous = fresh.isEmpty() ? lastSaved : fresh.getLast().id();
       boolean hasAnId = group.stamp.id() != ExposureStamp.NO_ID;
+      long next = past.lostIdOf(group, previous).orElse(skips.after(previous));
       Optional.ofNullable(exact.get(group))
           .or(
               () ->
@@ -122,8 +139,10 @@ record Numbering(List<Step> repeats, List<Step> fresh, SurveySkips skips) {
                       unclaimed,
                       SpooledExposure.SAME_TIME_DAYS,
                       one -> hasAnId || !one.missingChips().isEmpty()))
-          .ifPresentOrElse(
-              repeats::add, () -> fresh.add(new Step(group, skips.after(previous), previous)));
+          .or(
+              () ->
+                  claim(group, unclaimed, MINUTE_DAYS, one -> past.mayBeInAnotherScale(group, one)))
+          .ifPresentOrElse(repeats::add, () -> fresh.add(new Step(group, next, previous)));
     }
   }
 
@@ -160,7 +179,9 @@ record Numbering(List<Step> repeats, List<Step> fresh, SurveySkips skips) {
     for (int at = 1; at < fresh.size(); at++) {
       Step step = fresh.get(at);
       long before = fresh.get(at - 1).id();
-      if (step.previous() != before && skips.before(step.previous()) != before) {
+      if (!step.wasSaved()
+          && step.previous() != before
+          && skips.before(step.previous()) != before) {
         throw new BadInput(
             "%s follows exposure %s by its manifest, but the one before it here is %s; give all that come between, or correct its line 'previous'"
                 .formatted(step.group().stamp, step.previous(), before));
@@ -186,6 +207,7 @@ record Numbering(List<Step> repeats, List<Step> fresh, SurveySkips skips) {
       }
       if (missing < step.id()
           && step.previous() != 0
+          && !step.wasSaved()
           && !inOneTable
           && skips.before(step.id() - 1) != step.previous()
           && step.group().manifests.isEmpty()

@@ -273,6 +273,27 @@ class ResendingTest extends WatchedInbox {
   }
 
   @Test
+  void filesWithoutIdsKeepTheirNumbersThoughASkipIsLostAndTheScaleHasChanged() throws Exception {
+    rig.ingest(write(dir, "night/a.csv", table(0, 1, 0)));
+    rig.ingest(write(dir, "night/b.csv", table(0, 2, 0)));
+    rig.skipped = 3;
+    rig.ingest(write(dir, "night/c.csv", table(0, 3, 0)));
+    assertThat(rig.saved).containsOnlyKeys(1L, 2L, 4L);
+    List<ContentHash> before = hashes();
+    rig.skipped = -1;
+    rig.units = UnitsHistory.NONE.then(SurveyUnits.parse("mjd=UTC"));
+    rig.restoreTo(1);
+    rig.fork();
+    rig.awaitsReopen = false;
+
+    for (int run = 0; run < 2; run++) {
+      rig.ingest(dir.resolve("night"));
+      assertThat(rig.saved).containsOnlyKeys(1L, 2L, 4L);
+      assertThat(hashes()).isEqualTo(before);
+    }
+  }
+
+  @Test
   void inASurveyInUtcAnExposureThatIsSealedAgainHoldsNothingUp() throws Exception {
     rig.units = UnitsHistory.NONE.then(SurveyUnits.parse("mjd=UTC"));
     observe(1);
