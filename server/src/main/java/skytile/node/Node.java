@@ -108,7 +108,7 @@ final class Node {
             services.peers(), services.ledger(), shelf, store::spareBytes, world.queries());
     services.start(
         LoadCheck.start(world, services.peers(), services.ledger(), settings.founders(), shards),
-        catalogs.keeper()::waitingFor);
+        catalogs.keeper()::addTo);
     catalogs.keeper().start();
     Tiling.labelOnceProved(world, services.ledger(), services.follower().tiles(), shards);
     KafkaService kafka =

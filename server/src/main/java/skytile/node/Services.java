@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import skytile.catalog.CatalogShelf;
 import skytile.cluster.ClusterClock;
 import skytile.cluster.Member;
@@ -34,6 +35,7 @@ import skytile.save.access.FileKeeper;
 import skytile.save.access.Heartbeat;
 import skytile.save.access.HistoryCheck;
 import skytile.save.access.LoggedExposures;
+import skytile.save.access.NodeReport;
 import skytile.save.access.RegisterFollower;
 import skytile.save.access.RegisterService;
 import skytile.save.access.SharedCuts;
@@ -248,15 +250,16 @@ public final class Services {
   }
 
   public void start() {
-    start(CompletableFuture.completedFuture(null), () -> "");
+    start(CompletableFuture.completedFuture(null), UnaryOperator.identity());
   }
 
   /**
    * Starts, but leaves the shards on disk alone until they are cleared for use.
    *
-   * @param catalogLack says what the node lacks of its catalogues, or nothing
+   * @param withCatalogs adds to a report what the node lacks of its catalogues
    */
-  public void start(CompletableFuture<Void> shardsCleared, Supplier<String> catalogLack) {
+  public void start(
+      CompletableFuture<Void> shardsCleared, UnaryOperator<NodeReport.Files> withCatalogs) {
     Futures.listen(world.loop(), shardsCleared, _ -> follower.tiles().start(), _ -> {});
     world
         .loop()
@@ -264,7 +267,7 @@ public final class Services {
             () -> {
               heartbeat.start(
                   follower.tiles(),
-                  held -> keeper.standing(held).orWaitingFor(catalogLack.get()),
+                  held -> withCatalogs.apply(keeper.standing(held)),
                   files::isSlowAndAsked,
                   follower.streams()::longestLiveWait,
                   follower.sender()::lateness);

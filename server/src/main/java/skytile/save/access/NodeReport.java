@@ -71,13 +71,13 @@ public record NodeReport(
     public static final Files WELL =
         new Files("", false, false, false, List.of(), Long.MAX_VALUE, 0, 0);
 
-    /** The same if it waits for anything. Else it waits for this, and serves meanwhile. */
-    public Files orWaitingFor(String lack) {
+    /** The same if it waits for anything. Else it waits for this. */
+    public Files orWaitingFor(String lack, boolean servesMeanwhile) {
       return lack.isEmpty() || !waitingFor.isEmpty()
           ? this
           : new Files(
               lack,
-              true,
+              servesMeanwhile,
               isShortOfSpace,
               refusesRows,
               unobtainable,

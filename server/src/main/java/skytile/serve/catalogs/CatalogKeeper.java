@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 import skytile.catalog.CatalogLabel;
 import skytile.catalog.CatalogShelf;
 import skytile.cluster.Timeouts;
+import skytile.save.access.NodeReport;
 import skytile.save.ledger.SurveyDeclarations;
 import skytile.serve.api.Vocabulary;
 import skytile.world.BadInput;
@@ -41,6 +42,8 @@ public final class CatalogKeeper {
   /** Between two files of the scrub, which so reads a gigabyte in about 40 minutes. */
   private static final Duration REST = Timeouts.SLOW;
 
+  private static final String UNCHECKED = "it has yet to check its catalogs";
+
   private final CatalogShelf shelf;
   private final Supplier<SurveyDeclarations> declarations;
   private final Function<String, byte[]> source;
@@ -53,7 +56,7 @@ public final class CatalogKeeper {
   /** The last declaration as of which it was found to hold all, or -1. */
   private volatile long wholeAsOf = -1;
 
-  private volatile String waitingFor = "it has yet to check its catalogs";
+  private volatile String waitingFor = UNCHECKED;
   private String lastFailure = "";
   private String scrubbed = "";
 
@@ -95,6 +98,12 @@ public final class CatalogKeeper {
   /** What keeps this node from being reachable, or empty. */
   public String waitingFor() {
     return waitingFor;
+  }
+
+  /** A node serves while it lacks a catalogue, but is not ready before its first, quick check. */
+  public NodeReport.Files addTo(NodeReport.Files files) {
+    String lack = waitingFor;
+    return files.orWaitingFor(lack, !lack.equals(UNCHECKED));
   }
 
   boolean holdsAllAsOf(long declaration) {

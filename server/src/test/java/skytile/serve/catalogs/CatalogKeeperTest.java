@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import skytile.catalog.CatalogLabel;
 import skytile.catalog.CatalogShelf;
 import skytile.catalog.TestCatalogs;
+import skytile.save.access.NodeReport;
 import skytile.save.ledger.LoggedDeclaration;
 import skytile.save.ledger.SurveyDeclarations;
 import skytile.serve.api.Vocabulary;
@@ -56,6 +57,16 @@ class CatalogKeeperTest {
     assertThat(keeper.hold(second.hash())).isTrue();
     assertThat(keeper.tend(true)).isTrue();
     assertThat(disk.list()).containsExactlyInAnyOrderElementsOf(peer.filesOf(second.hash()));
+  }
+
+  @Test
+  void aNodeIsNotReadyBeforeItsFirstCheck() {
+    peer.delete(first.hash());
+    declare(first, true);
+
+    assertThat(keeper.addTo(NodeReport.Files.WELL).isStuck()).as("serves meanwhile").isFalse();
+    assertThat(keeper.tend(true)).isFalse();
+    assertThat(keeper.addTo(NodeReport.Files.WELL).isStuck()).as("serves meanwhile").isTrue();
   }
 
   @Test
