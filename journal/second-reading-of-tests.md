@@ -70,3 +70,7 @@ So the model by distance should replace `costOf`, with the limit left at 3.
 
 The audit, the cost model and the check for a freed chunk are now as proposed above. The stalled reader's old budget is back, as [an open bug](bugs/stalled-filter-fetches-every-head-again.md), and the changelog has its line.
 Kafka across a promotion, `test_own_columns` and the end of a resend's patience still lack their guards. The changes to the spool's tests, `OpenBlockTest` and `StoreOnFilesTest` have had no second reading.
+
+## `TileAudit`, read again
+
+A second reader, who changed neither the audit nor the product, found the change of `notePresence` looser but justified. While the leader is paused, sound nodes also age towards being given up, and the check of a majority is unchanged. No test pins the change, since seed 10641 now takes another course.

@@ -11,4 +11,4 @@ A sighting is judged once and then dropped. Keeping all for good looked simpler,
 
 **What remains.** If the disk takes no write from the rival's first call until the process ends, and the rival is silent from then on, the next process does not know of it.
 
-**Tests.** `RivalHistoriesTest.notEvenIfItsDiskFailsAsItHearsOfThem` no longer waits for the voter's first record, which had left out this order. Its file is now spoilt at the first call in either direction, since the voter may stop before it has called back. `norIfItsDiskFailsAllTheTimeThatTheyCall` is new. Both fail with 5.0.0's guard.
+**Tests.** `RivalHistoriesTest.notEvenIfItsDiskFailsAsItHearsOfThem` no longer waits for the voter's first record, which had left out this order. Its file is now spoilt at the first call in either direction, since the voter may stop before it has called back. `norIfItsDiskFailsAllTheTimeThatTheyCall` is new. Both fail with 5.0.0's guard. A second reader found the first stricter than before, but that no test needed an answer to count, so `orWhenOneThatCannotCallItAnswersOnce` was added.

@@ -6,8 +6,11 @@ import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Replication;
 import skytile.cluster.Zones;
+import skytile.save.ledger.Ledger;
 
-/** Sentences on what makes a map less safe than it looks, where only an operator can mend it. */
+/**
+ * Sentences on what makes a cluster less safe than it looks, where only an operator can mend it.
+ */
 final class Hazards {
   private Hazards() {}
 
@@ -75,5 +78,13 @@ final class Hazards {
                         share.votes(),
                         share.allVotes(),
                         share.isMost() ? ", and could lose exposures" : ""));
+  }
+
+  static Optional<String> misnamedGroup(Ledger ledger) {
+    return Optional.of(
+            ("Some exposures past %s lie in a file that release 5.0 may have deleted too early. If"
+                 + " this lasts, send them again, or else run `skytile go-on`.")
+                .formatted(ledger.custody().deleteWatermark()))
+        .filter(_ -> ledger.hasStranded());
   }
 }

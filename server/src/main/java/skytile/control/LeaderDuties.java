@@ -223,6 +223,7 @@ final class LeaderDuties {
             Hazards.lostHalfOfTwo(map, log.voters(), reports)
                 .or(() -> Hazards.votesYetToCome(inLog, due)),
             Hazards.zoneWithTooManyVotes(map),
+            Hazards.misnamedGroup(stateMachine.ledger()),
             rebalancer.waitForRoom())
         .flatMap(Optional::stream)
         .toList();

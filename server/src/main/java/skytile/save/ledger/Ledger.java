@@ -351,6 +351,11 @@ public final class Ledger {
     return misnamed.deletableThrough(custody.deleteWatermark());
   }
 
+  /** Whether any exposure is held, though nobody keeps its file any more. */
+  public boolean hasStranded() {
+    return misnamed.lastStranded(custody.deleteWatermark(), Long.MAX_VALUE).isPresent();
+  }
+
   /** The last published exposure that is held, though nobody keeps its file any more. */
   public OptionalLong lastStranded() {
     return misnamed.lastStranded(custody.deleteWatermark(), lastPublished);

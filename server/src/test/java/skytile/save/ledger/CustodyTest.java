@@ -245,6 +245,7 @@ class CustodyTest {
     assertThat(LongStream.rangeClosed(1, 6).map(id -> ledger.dueWatermark(id, 0).orElse(0)))
         .containsExactly(1L, 1L, 1L, 1L, 5L, 6L);
     assertThat(ledger.watermarkFrom(2)).hasValue(5);
+    assertThat(ledger.hasStranded()).isFalse();
     ledger.raiseWatermark(new Command.RaiseWatermark(tiles(5, 0, 1, 2), false, List.of()));
     assertThat(ledger.deletableThrough()).isEqualTo(5);
     assertThat(ledger.lastStranded()).isEmpty();
@@ -258,6 +259,7 @@ class CustodyTest {
 
     assertThat(ledger.deletableThrough()).isEqualTo(1);
     assertThat(ledger.lastStranded()).hasValue(5);
+    assertThat(ledger.hasStranded()).isTrue();
     assertThat(ledger.neededFiles().map(Payload.InFile::name)).contains(MISNAMED);
     ledger.raiseWatermark(new Command.RaiseWatermark(tiles(4, 0, 1, 2), false, List.of()));
     assertThat(ledger.deletableThrough()).isEqualTo(1);

@@ -163,6 +163,30 @@ class RivalHistoriesTest {
     }
   }
 
+  @Test
+  void orWhenOneThatCannotCallItAnswersOnce() throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      growAndRollBack(voters, 0, 1, 2);
+      Files.move(voters.folder(1), root.resolve("rival"));
+      Node first = voters.start(0);
+      voters.leader();
+      AtomicInteger calls = new AtomicInteger();
+      voters.lose(
+          call -> call.from() == 0 && call.kind().endsWith("Ask") && calls.incrementAndGet() < 0);
+      voters.start(1); // with no log, so that only its address is learnt
+      voters.await("a call back", () -> calls.get() > 0);
+      voters.stop(1);
+      voters.wipe(1);
+      voters.reboot(1);
+      Files.move(root.resolve("rival"), voters.folder(1));
+
+      voters.lose(call -> call.from() == 1 || !first.log().waitingFor().isEmpty());
+      voters.start(1);
+
+      voters.await("the wait", () -> first.log().waitingFor().contains("waiting for node 1"));
+    }
+  }
+
   /** The others never lacked a leader, so none of them asks anything. */
   @Test
   void orWhenTheirLeaderCalls() throws IOException {
