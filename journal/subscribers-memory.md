@@ -11,9 +11,11 @@ Five bugs of 5.0.0 had one cause: memory was taken before it was counted, or cou
 | | a long alert's head | read-ahead, afterwards. It is a few KiB, and ends its batch |
 | fetch | its records, on the heap while a batch is written, and then outside it | unread answers, 128 MiB, first, by a bound. **JSON was a guess** |
 | listing of topics | its bytes, and an object for each topic | unread answers, first. **Was afterwards, with an object for each partition** |
+| listing of groups or of all their commits | objects for all that a login has stored | two at once. **Was in no limit** |
 | other Kafka answers | objects in proportion to the request | requests |
 | topic | a stream that counts, and what that reads ahead | streams, and read-ahead |
-| | the last page of its counts, and one recent page, up to 64 KiB each | in no share |
+| | one recent page of its counts | dropped before the heap runs out. **Was in no limit** |
+| | the last page of its counts, up to 64 KiB | only by the 1,000 topics: 64 MiB, which is a quarter of the smallest heap |
 | HTTP stream | its connection, cursor and outbox | streams |
 | | its filter and lists | filters, 384 MiB |
 | | the schema, header and encoder of its catalogues' rows | filters, first, once for equal streams. **Was in no limit** |
@@ -35,6 +37,14 @@ The share must be a real bound, and readers who have stopped must not hold up th
 | Keep only the ids, and build each alert as a look-up | Every alert is built twice, one round trip at a time |
 | Lend the stream the fetch's room | A fetch ends after half a second. An alert that takes longer to build would never come |
 | **Withhold the alert** | The stream stops before it, and usually still has its chunk. The fetch makes room, asks, and waits for that one alert |
+
+## Outside the heap
+
+At the default memory the cap is 1,536 MiB. The bounds were 789 for chunks and the spool, 280 for unsent blocks, 128 for replays, 64 for alerts in passing, 215 for rendered blocks and histories, and 128 for Kafka's answers. That is 1,604, before the connections' own buffers. Nobody has seen the cap reached, but use has come within 2% of it.
+
+Lower shares would cost every load something, for a peak that needs all of them full at once. So the 215 MiB of rendered text now give way: once the slabs in use pass five sixths of the cap, each block that a stream finishes drops the excess from those caches. The other slabs add up to 1,261 of those 1,280. This was not measured under a load that fills them all.
+
+That needs a true count of the slabs in use. `SpareSlabs` never subtracted one that was left to the collector, or one that could not be allocated. It now does both (`SpareSlabsTest.onlyWhatIsHeldCountsAsUsed`).
 
 ## The length of a line
 

@@ -5,6 +5,7 @@ import java.nio.ByteOrder;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import skytile.limit.MemoryShare;
 import skytile.world.Invariants;
 
 /**
@@ -38,6 +39,11 @@ public final class Slab {
         .limit(bytes / USUAL_BYTES)
         .toList()
         .forEach(Slab::release);
+  }
+
+  /** How much caches must give up, since the slabs in use leave connections too little; or 0. */
+  public static long excessBytes() {
+    return SpareSlabs.OF_PROCESS.usedBeyond(MemoryShare.mostSlabBytes(MemoryShare.PROCESS_MIB));
   }
 
   public int capacity() {

@@ -2,11 +2,13 @@ package skytile.buffer;
 
 import static java.util.Comparator.comparingLong;
 
+import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
@@ -25,6 +27,8 @@ final class SpareSlabs {
       new SpareSlabs(
           MemoryShare.LIVE_ALERTS.bytes() + MemoryShare.REPLAY_ALERTS.bytes() + PASSING_BYTES);
 
+  private static final Cleaner CLEANER = Cleaner.create();
+
   private static final int LEAST_BYTES = 1 << 10;
 
   /**
@@ -37,6 +41,9 @@ final class SpareSlabs {
   private static final class OfOneSize {
     final Deque<ByteBuffer> spares = new ConcurrentLinkedDeque<>();
     final LongAdder bytes = new LongAdder();
+
+    /** How many have been dropped and subtracted, and are yet to be collected. */
+    final AtomicInteger dropped = new AtomicInteger();
 
     @Nullable ByteBuffer take() {
       ByteBuffer spare = spares.pollLast();
@@ -68,7 +75,20 @@ final class SpareSlabs {
     if (excessBytes > 0) {
       drop(Math.min(excessBytes, Math.max(Slab.USUAL_BYTES, 2L << power)));
     }
-    return ByteBuffer.allocateDirect(1 << power);
+    try {
+      ByteBuffer fresh = ByteBuffer.allocateDirect(1 << power);
+      CLEANER.register(fresh, () -> collected(power));
+      return fresh;
+    } catch (OutOfMemoryError full) {
+      allBytes.addAndGet(-(1L << power));
+      throw full;
+    }
+  }
+
+  /** By how much those in use are past a bound; or 0. */
+  long usedBeyond(long boundBytes) {
+    long beyond = allBytes.get() - boundBytes;
+    return beyond <= 0 ? 0 : Math.max(0, beyond - spareBytes());
   }
 
   void keep(ByteBuffer memory) {
@@ -79,14 +99,26 @@ final class SpareSlabs {
 
   /** Past the share, the sizes with the most to spare make way for a new slab. */
   private void drop(long mostBytes) {
-    long spareBytes = byPower.stream().mapToLong(it -> it.bytes.sum()).sum();
-    for (long left = Math.min(mostBytes, spareBytes - shareBytes / ALWAYS_KEPT); left > 0; ) {
-      ByteBuffer spare = Collections.max(byPower, comparingLong(it -> it.bytes.sum())).take();
+    for (long left = Math.min(mostBytes, spareBytes() - shareBytes / ALWAYS_KEPT); left > 0; ) {
+      OfOneSize size = Collections.max(byPower, comparingLong(it -> it.bytes.sum()));
+      ByteBuffer spare = size.take();
       if (spare == null) {
         return;
       }
+      size.dropped.incrementAndGet();
       left -= spare.capacity();
       allBytes.addAndGet(-spare.capacity());
     }
+  }
+
+  /** One that was never released is subtracted only now. */
+  private void collected(int power) {
+    if (byPower.get(power).dropped.getAndUpdate(it -> Math.max(0, it - 1)) == 0) {
+      allBytes.addAndGet(-(1L << power));
+    }
+  }
+
+  private long spareBytes() {
+    return byPower.stream().mapToLong(it -> it.bytes.sum()).sum();
   }
 }

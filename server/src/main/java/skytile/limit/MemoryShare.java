@@ -134,6 +134,14 @@ public enum MemoryShare {
                     exposure.id(), exposure.extraBytes(), PROCESS_MIB, most, DEFAULT_MIB / 2));
   }
 
+  /**
+   * Of the three eighths outside the heap, this leaves a sixth for Kafka's unread answers, spare
+   * slabs and connections. Past it, what has been rendered is no longer kept.
+   */
+  public static long mostSlabBytes(int memoryMib) {
+    return ((long) memoryMib << 20) / 16 * 5;
+  }
+
   /** How many streams may be open. Each holds some tens of KiB that no share covers. */
   public static int maxStreams(int memoryMib) {
     return Math.max(1024, 3 * memoryMib);

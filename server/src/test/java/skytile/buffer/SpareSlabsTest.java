@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.world.Await;
 
 class SpareSlabsTest {
   private static final int SHARE_BYTES = 8 << 20;
@@ -43,6 +44,26 @@ class SpareSlabsTest {
     int before = made.size();
     int taken = takeTheShare(1 << 16).size();
     assertThat(made.size() - before).isGreaterThan(taken * 9 / 10);
+  }
+
+  @Test
+  void onlyWhatIsHeldCountsAsUsed() throws InterruptedException {
+    takeTheShare(1 << 16).forEach(spares::keep);
+    assertThat(spares.usedBeyond(0)).isZero();
+    ByteBuffer held = spares.take(1 << 20);
+    takeTheShare(1 << 17); // These push out spare ones, and are never given back.
+    assertThat(spares.usedBeyond(SHARE_BYTES)).isEqualTo(held.capacity());
+
+    made.clear();
+
+    Await.until(
+        "the lost ones to be subtracted",
+        () -> {
+          System.gc();
+          return spares.usedBeyond(0) == held.capacity();
+        });
+    spares.keep(held);
+    assertThat(spares.usedBeyond(0)).isZero();
   }
 
   private List<ByteBuffer> takeTheShare(int bytes) {

@@ -1,5 +1,6 @@
 package skytile.publish.offsets;
 
+import java.lang.ref.SoftReference;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -18,7 +19,7 @@ public final class CountFiles {
 
   private final PageFolder folder;
   private final int pageCells;
-  private volatile Optional<CountPage> lastRead = Optional.empty();
+  private volatile SoftReference<CountPage> lastRead = new SoftReference<>(null);
   private volatile boolean hasLostPage;
 
   public CountFiles(Disk disk, int pageCells) {
@@ -57,9 +58,12 @@ public final class CountFiles {
     return folder.read(number).flatMap(CountPage::decode);
   }
 
-  /** The last one that was read, if any. Readers of the past mostly want it again. */
+  /**
+   * The last one that was read, unless the heap needed its room. Readers of the past mostly want it
+   * again.
+   */
   Optional<CountPage> recent() {
-    return lastRead;
+    return Optional.ofNullable(lastRead.get());
   }
 
   /** One that is full. */
@@ -70,7 +74,7 @@ public final class CountFiles {
       hasLostPage = true;
       throw new Unavailable("page %s of a topic's counts must be counted again".formatted(number));
     }
-    lastRead = page;
+    lastRead = new SoftReference<>(page.get());
     return page.get();
   }
 

@@ -14,6 +14,7 @@ import skytile.alert.AlertSchema;
 import skytile.alert.MatchedAlert;
 import skytile.alert.Section;
 import skytile.buffer.AlertBytes;
+import skytile.buffer.Slab;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.Ids;
 import skytile.filter.Matching;
@@ -320,6 +321,7 @@ final class BlockWriter implements Subscriber {
       return;
     }
     progress.beforeBlock();
+    sender.renderer.giveUp(Slab.excessBytes());
     if (gathered != null) {
       var block = new Unsent.Block(progress.format(), firstObjectId, firstAlertId, count);
       if (gathered.isDropped()) {

@@ -105,7 +105,18 @@ final class HistoryTexts {
       return;
     }
     heldBytes += text.weight();
-    while (heldBytes > mostBytes) {
+    trimTo(mostBytes);
+  }
+
+  /** Drops about so much, and says how much of that it did not have. */
+  synchronized long giveUp(long bytes) {
+    long lacking = Math.max(0, bytes - heldBytes);
+    trimTo(Math.max(0, heldBytes - bytes));
+    return lacking;
+  }
+
+  private void trimTo(long keptBytes) {
+    while (heldBytes > keptBytes) {
       SlabRanges oldest = texts.pollFirstEntry().getValue();
       heldBytes -= oldest.weight();
       oldest.release();

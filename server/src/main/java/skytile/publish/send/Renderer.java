@@ -120,12 +120,22 @@ final class Renderer {
 
   private synchronized Rendered count(Rendered made) {
     weigh(made, 1);
-    trim();
+    trimTo(cacheBytes);
     return made;
   }
 
-  private synchronized void trim() {
-    for (var oldest = blocks.values().iterator(); cachedBytes > cacheBytes && oldest.hasNext(); ) {
+  /** Drops about so much of what it keeps, since others need the memory. */
+  void giveUp(long bytes) {
+    if (bytes > 0) {
+      long lacking = histories.giveUp(bytes);
+      synchronized (this) {
+        trimTo(cachedBytes - lacking);
+      }
+    }
+  }
+
+  private synchronized void trimTo(long keptBytes) {
+    for (var oldest = blocks.values().iterator(); cachedBytes > keptBytes && oldest.hasNext(); ) {
       Cached cached = oldest.next();
       if (cached.waiters == 0) {
         oldest.remove();

@@ -23,9 +23,6 @@ import skytile.world.Unavailable;
 final class KafkaAnswer implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
-  /** Stock clients wait longer than this for any answer. */
-  private static final Duration WHOLE_PATIENCE = Duration.ofSeconds(20);
-
   /** Each connection may have this much outside the limit, so that heartbeats never wait. */
   private static final int FREE_BYTES = 4 << 10;
 
@@ -64,7 +61,7 @@ final class KafkaAnswer implements AutoCloseable {
    */
   void awaitRoom(long bytes) {
     if (bytes > FREE_BYTES) {
-      permits.add(unsent.await(client, bytes, 0, WHOLE_PATIENCE));
+      permits.add(unsent.await(client, bytes, 0, KafkaLimits.ROOM_PATIENCE));
       reserved += bytes;
     }
   }

@@ -37,6 +37,9 @@ public record KafkaLimits(
 
   static final Duration MAX_FETCH_WAIT = Duration.ofSeconds(30);
 
+  /** How long a listing waits for room. Stock clients wait longer for its answer. */
+  static final Duration ROOM_PATIENCE = Duration.ofSeconds(20);
+
   /** Those of the server whose port it shares. */
   static KafkaLimits within(OtherProtocol.Shared shared) {
     return new KafkaLimits(

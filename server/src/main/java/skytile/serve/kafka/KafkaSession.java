@@ -96,10 +96,12 @@ final class KafkaSession implements AutoCloseable {
         request
             .bytesWhileWaiting(bytes.limit())
             .ifPresent(it -> input.resize(Math.min(it, decodedBytes)));
-        answer.set(
-            request.header().toResponseHeader(),
-            ignored.amend(handle(request, answer)),
-            request.version());
+        try (var _ = GroupListings.include(request) ? GroupListings.awaitTurn(client) : null) {
+          answer.set(
+              request.header().toResponseHeader(),
+              ignored.amend(handle(request, answer)),
+              request.version());
+        }
       }
       return answer;
     } catch (RuntimeException e) {

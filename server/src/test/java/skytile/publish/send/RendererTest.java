@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,27 @@ class RendererTest {
         .hasMessageContaining("as a test");
 
     assertRenders(renderer, Runnable::run, rows);
+  }
+
+  @Test
+  void whatItKeepsIsGivenUpWhenOthersNeedTheMemory() {
+    Renderer renderer = renderer(16 << 20);
+    int[] rows = IntStream.range(0, alerts.size()).toArray();
+    AtomicInteger renders = new AtomicInteger();
+    Executor counting =
+        task -> {
+          renders.incrementAndGet();
+          task.run();
+        };
+    assertRenders(renderer, counting, rows);
+    renderer.giveUp(0);
+    assertRenders(renderer, counting, rows);
+    assertThat(renders).hasValue(1);
+
+    renderer.giveUp(1);
+
+    assertRenders(renderer, counting, rows);
+    assertThat(renders).hasValue(2);
   }
 
   private void assertRenders(Renderer renderer, Executor helpers, int... rows) {

@@ -3,11 +3,14 @@ package skytile.serve.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +86,30 @@ class ManyPartitionsTest {
       long made = Allocation.of(() -> answers.metadata(all, second));
 
       assertThat(made).isLessThan(second.reserved());
+    }
+  }
+
+  @Test
+  void listingsOfGroupsTakeTurnsAndAConsumersOwnRequestsDoNot() throws Exception {
+    var group = new OffsetFetchRequestData.OffsetFetchRequestGroup().setGroupId("g");
+    var allCommits =
+        new OffsetFetchRequestData().setGroups(List.of(group.duplicate().setTopics(null)));
+    var topic =
+        new OffsetFetchRequestData.OffsetFetchRequestTopics()
+            .setName("t0")
+            .setPartitionIndexes(List.of(0));
+    var oneCommit =
+        new OffsetFetchRequestData().setGroups(List.of(group.setTopics(List.of(topic))));
+    try (var lister = new RawKafkaClient(fronts.port(0));
+        var consumer = new RawKafkaClient(fronts.port(0))) {
+      try (var _ = GroupListings.awaitTurn(Holder.NODE);
+          var _ = GroupListings.awaitTurn(Holder.NODE)) {
+        lister.send(RawKafkaClient.bytesOf(allCommits, 8));
+        Await.until("the request to be decoded", () -> limits.input().used() > 500);
+        assertThat(consumer.ask(oneCommit, 8, OffsetFetchResponseData.class).groups()).hasSize(1);
+        assertThat(lister.hasAnswer()).isFalse();
+      }
+      assertThat(lister.receive(allCommits, 8, OffsetFetchResponseData.class).groups()).hasSize(1);
     }
   }
 

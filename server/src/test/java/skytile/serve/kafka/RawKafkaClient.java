@@ -59,6 +59,10 @@ final class RawKafkaClient implements AutoCloseable {
     return receive(request, version, type);
   }
 
+  boolean hasAnswer() throws IOException {
+    return socket.getInputStream().available() > 0;
+  }
+
   /** Blocks until the front closes the connection or sends a byte. */
   boolean isClosedUnanswered() throws IOException {
     try {
