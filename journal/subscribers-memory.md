@@ -21,7 +21,7 @@ Five bugs of 5.0.0 had one cause: memory was taken before it was counted, or cou
 | | the schema, header and encoder of its catalogues' rows | filters, first, once for equal streams. **Was in no limit** |
 | | its catalogues' labels | shared by all. **Was a copy each** |
 | | unfinished and unsent blocks | `SendMemory`, which drops them and builds them again |
-| | a block while it is rendered | by the number of threads |
+| | a block while it is rendered | by the number of threads, and a bound on each block. **Null rows of catalogues had none** |
 
 `LiveHeapEndToEndTest` measures the smallest node with 1,500 streams. Those that name eight wide catalogues take 24 KiB each, with their filters.
 

@@ -63,10 +63,14 @@ public final class Matching {
    * of the same catalogues in an equal format pay for one copy.
    */
   public Filter charged(Filter filter, Object format) {
-    long columns = catalogs().stream().mapToLong(it -> OTHER_FIELDS + it.columns().size()).sum();
     return calls.isEmpty()
         ? filter
-        : new Filter.Both(filter, List.of(catalogs(), format), SCHEMA_BYTES_A_COLUMN * columns);
+        : new Filter.Both(filter, List.of(catalogs(), format), SCHEMA_BYTES_A_COLUMN * cells());
+  }
+
+  /** About how many values an alert's rows of catalogues have, if null ones count in full. */
+  public int cells() {
+    return catalogs().stream().mapToInt(it -> OTHER_FIELDS + it.columns().size()).sum();
   }
 
   private List<CatalogLabel> catalogs() {

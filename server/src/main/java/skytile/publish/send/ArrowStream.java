@@ -93,6 +93,12 @@ public record ArrowStream(
     return 512 << 10;
   }
 
+  /** Even the cells of a row that is null take their room. */
+  @Override
+  public int bytesACell() {
+    return Long.BYTES;
+  }
+
   @Override
   public byte[] render(byte[] alerts) {
     return shared.encoder.batch(alerts, alerts.length, Map.of());

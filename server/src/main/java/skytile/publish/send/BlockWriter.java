@@ -40,6 +40,9 @@ final class BlockWriter implements Subscriber {
    */
   private static final int MATCHES_DIVISOR = 64;
 
+  /** A byte of Avro may stand for a whole row of nulls, so a block's cells are bounded apart. */
+  private static final int CELLS_BYTES = 2 << 20;
+
   private static final int MUCH_BYTES = 16 << 10;
 
   private final StreamSender sender;
@@ -48,6 +51,7 @@ final class BlockWriter implements Subscriber {
   private final Framing framing;
   private final Optional<Matching> toMatch;
   private final boolean isTagged;
+  private final int mostAlerts;
   private final Executor executor;
   private final Outbox outbox;
   private final ProgressWriter progress;
@@ -91,6 +95,10 @@ final class BlockWriter implements Subscriber {
         Optional.of(stream.selection().filter())
             .filter(_ -> format.hasMatches())
             .map(Matching::new);
+    // A stripe's count of the matches bounds its blocks already.
+    int cellsBytes =
+        framing.stripes() == 1 ? toMatch.map(Matching::cells).orElse(0) * format.bytesACell() : 0;
+    mostAlerts = cellsBytes == 0 ? Integer.MAX_VALUE : Math.ceilDiv(CELLS_BYTES, cellsBytes);
     boolean rendersHistories = format.isRendered() && stream.selection().history();
     executor = stream.newExecutor(() -> rendersHistories || rendersMuch, this::cut);
     outbox =
@@ -160,13 +168,17 @@ final class BlockWriter implements Subscriber {
     int end = from;
     do {
       gather(chunk, end++);
-    } while (end < to && length < blockBytes && !isApart && !isApart(chunk, end));
+    } while (end < to && !isFull(blockBytes) && !isApart && !isApart(chunk, end));
     lastAlertId = chunk.alertId(end - 1);
-    if (length >= blockBytes || isApart) {
+    if (isFull(blockBytes) || isApart) {
       finishBlock();
       outbox.flush();
     }
     return end;
+  }
+
+  private boolean isFull(int blockBytes) {
+    return length >= blockBytes || count >= mostAlerts;
   }
 
   /** Stripes may come from nodes of an earlier release, and all must cut their blocks alike. */

@@ -56,6 +56,12 @@ public record JsonLines(
     return StreamFormat.super.blockBytes() / (1 + schema.columns().size() / WIDE_COLUMNS);
   }
 
+  /** The longest name, and a number. */
+  @Override
+  public int bytesACell() {
+    return 96;
+  }
+
   @Override
   public byte[] render(byte[] alerts) {
     return AlertJson.lines(schema, hasMatches, catalogRows, alerts, alerts.length);

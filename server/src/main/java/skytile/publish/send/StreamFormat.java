@@ -53,6 +53,11 @@ public sealed interface StreamFormat permits ArrowStream, AvroContainer, JsonLin
     return 128 << 10;
   }
 
+  /** The most that a cell of a catalogue's row takes once it is rendered, beyond its Avro. */
+  default int bytesACell() {
+    return 0;
+  }
+
   /** Whether an alert of this length is better sent as a block by itself. */
   default boolean setsApart(int alertBytes) {
     return false;

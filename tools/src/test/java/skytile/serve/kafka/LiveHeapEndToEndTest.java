@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URLEncoder;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.arrow.flatbuf.Message;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -87,12 +90,7 @@ class LiveHeapEndToEndTest {
 
   @Test
   void streamsThatNameWideCatalogs() throws Exception {
-    Path table = dir.resolve("wide.csv");
-    Files.writeString(
-        table, wideNames().collect(joining(",", "ra,dec,", "\n1,2")) + ",1.5".repeat(128) + "\n");
-    for (int catalog = 0; catalog < CATALOGS; catalog++) {
-      command("catalog", "add", "cat" + catalog, table);
-    }
+    addCatalogs();
     command(
         Stream.concat(Stream.of("columns", "add"), wideNames().map(it -> it + ":float")).toArray());
     expose(1, 1);
@@ -110,6 +108,26 @@ class LiveHeapEndToEndTest {
     assertThat(liveBytes() - before)
         .as("%s streams that all differ", opened)
         .isLessThan(opened * STREAM_BYTES + MemoryShare.FILTERS.bytesAt(MEMORY_MIB));
+  }
+
+  /** Each alert is near no row, which is a byte for each catalogue in Avro, and a KiB in Arrow. */
+  @Test
+  void batchesOfArrowWhoseRowsOfCatalogsAreNull() throws Exception {
+    addCatalogs();
+    expose(10_000, 1);
+
+    String query = near((1 << CATALOGS) - 1) + "+OR+flux%3E0&matches=true&from=1&until=1";
+    byte[] stream =
+        client.get("/v1/alerts?" + query, ArrowStream.MEDIA_TYPE, PATIENCE).succeeded().body();
+
+    ByteBuffer in = ByteBuffer.wrap(stream).order(ByteOrder.LITTLE_ENDIAN);
+    List<Long> bodies = new ArrayList<>();
+    for (int length = in.getInt(4); length > 0; length = in.getInt(in.position() + 4)) {
+      bodies.add(Message.getRootAsMessage(in.slice(in.position() + 8, length)).bodyLength());
+      in.position(in.position() + 8 + length + Math.toIntExact(bodies.getLast()));
+    }
+    assertThat(stream.length).isGreaterThan(10_000 * CATALOGS * 1024);
+    assertThat(bodies).allMatch(it -> it < 3 << 20);
   }
 
   @Test
@@ -142,6 +160,15 @@ class LiveHeapEndToEndTest {
     for (int round = 0; round < 4; round++) {
       assertThat(liveBytes() - before)
           .isLessThan(STREAMS * STREAM_BYTES + MemoryShare.KAFKA_READ_AHEAD.bytesAt(MEMORY_MIB));
+    }
+  }
+
+  private void addCatalogs() throws IOException {
+    Path table = dir.resolve("wide.csv");
+    Files.writeString(
+        table, wideNames().collect(joining(",", "ra,dec,", "\n1,2")) + ",1.5".repeat(128) + "\n");
+    for (int catalog = 0; catalog < CATALOGS; catalog++) {
+      command("catalog", "add", "cat" + catalog, table);
     }
   }
 
