@@ -43,6 +43,9 @@ final class MirrorTopics implements TopicSource {
       List<Named> topics,
       List<Named> former,
       Optional<Boolean> hasReaders) {
+    /** Stands for the losses in a file that cannot be read. */
+    static final int DAMAGED = -1;
+
     static Kept of(int losses) {
       return new Kept(losses, 0, List.of(), List.of(), Optional.empty());
     }
@@ -71,7 +74,8 @@ final class MirrorTopics implements TopicSource {
     this.settings = settings;
     // With a damaged file all are made again, which repeats alerts and skips none.
     kept =
-        disk.read(FILE).map(bytes -> Envelope.decode(Kept.class, bytes, FILE).orElse(Kept.of(-1)));
+        disk.read(FILE)
+            .map(bytes -> Envelope.decode(Kept.class, bytes, FILE).orElse(Kept.of(Kept.DAMAGED)));
     hasReaders = kept.flatMap(Kept::hasReaders).orElse(mayHaveReaders);
     Map<String, DeclaredTopic.Content> wanted = settings.contents();
     read(kept.orElse(Kept.of(0)).topics)
@@ -168,6 +172,10 @@ final class MirrorTopics implements TopicSource {
         new ArrayList<>(
             name.equals(TopicList.ALERTS) ? DeclaredTopic.earlier(name, outlook) : List.of());
     last.ifPresent(it -> earlier.add(it.origin()));
+    if (kept.filter(it -> it.losses == Kept.DAMAGED).isPresent()) {
+      // Release 5.0 would begin a topic here now, and that lies above any that the file had.
+      earlier.add(new TopicOrigin(1, System.currentTimeMillis(), OptionalLong.empty()));
+    }
     return topic.with(
         TopicOrigin.of(
             DeclaredTopic.making(outlook),

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,7 +53,8 @@ class MirrorTopicsTest {
     assertThat(serve(Optional.empty(), Outlook.EARLIER).get("alerts")).isEqualTo(alerts);
   }
 
-  @Test
+  /** Each run draws other offsets. */
+  @RepeatedTest(50)
   void aLossOfReleaseFourOrADamagedFileTakesAlertsToHigherOffsets() {
     Outlook lost = lostAt(61_000);
     assertThat(serve(Optional.empty(), Outlook.EARLIER).get("alerts"))
