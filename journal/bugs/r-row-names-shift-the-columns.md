@@ -10,6 +10,7 @@
 
 **Cost.** A table whose rows end with a separator, while its header does not, is refused if it begins with quoted or counted ids, unless its last column is a position.
 
-**What remains.** With spaces, no quotes and a last column that is always empty, the rows have the header's width, and nothing shows the shift.
+**With spaces and no quotes,** rows with an empty column have the header's width. Release 5.0 saved them shifted. But R leaves just one space too many in each, so that is now refused too, if the first values count.
+A table with a stray space in each row is still taken if its first column is named as an id, and its second value is a real or its last column is a flux or a position. R would have written that only for ids that are reals, or for no measurement at all.
 
 **Test.** `RowNamesTest`.

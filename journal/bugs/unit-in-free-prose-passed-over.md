@@ -34,4 +34,7 @@ An independent test found four sound remarks that this refused, such as `# PSF o
 
 **Release 5** removed all four fixes. [One list of words is looked for in all of a file's text](../stated-units.md), so a known word can no longer be hidden by its place, its sentence or its neighbours. Wordings that the list lacks still pass.
 
-**Tests.** `DefaultsTest` puts doubtful and harmless words into every place where a format has text.
+**Release 5.1** [reverses the rule for exposures](../claims-and-plain-remarks.md): a remark that names a column with only its default must be plain. `# flux * 1000` and `# dec measured from the pole` are refused.
+Text that names no column, and that of watchlists and catalogues, still has only the list.
+
+**Tests.** `DefaultsTest` puts doubtful and harmless words into every place where a format has text. `SurveyUnitsTest` has the evasive and the plain remarks.

@@ -157,7 +157,7 @@ public final class CatalogWriter {
         int row = order[place];
         long length = (long) Long.BYTES * table.width();
         ByteBuffer values = spilt.asSlice(row * length, length).asByteBuffer();
-        page.putInt(row);
+        page.putInt(table.numberInTable(row));
         for (int at = 0; at < kept.length; at++) {
           long bits = values.getLong(Long.BYTES * kept[at]);
           page.putLong(stored(bits, wholes.get(kept[at]).get(row), columns.get(at)));

@@ -95,9 +95,11 @@ public final class AstropyHeader {
     items(root.get("meta")).forEach(this::readMeta);
     visited.clear();
     for (Node column : items(root.get("datatype"))) {
+      text.speakOf(text(column, "name"));
       entries(column)
           .forEach((key, value) -> addText(key, OF_A_COLUMN.contains(key) ? null : value, text));
     }
+    text.speakOf("");
     root.forEach((key, value) -> addText(key, key.equals("datatype") ? null : value, text));
   }
 
@@ -108,7 +110,13 @@ public final class AstropyHeader {
     } else if (node instanceof ScalarNode value) {
       text.add(key + ": " + value.getValue());
     } else if (key.equals(OBJECTS)) {
-      entries(node).values().forEach(it -> addText("", entries(it).get("__info__"), text));
+      entries(node)
+          .forEach(
+              (name, object) -> {
+                text.speakOf(name);
+                addText("", entries(object).get("__info__"), text);
+              });
+      text.speakOf("");
       return;
     }
     items(node).forEach(item -> addText(key, item, text));

@@ -52,8 +52,13 @@ public final class Binding {
 
   private Binding(Table table, Mapping mapping) {
     this.table = table;
-    this.mapping =
-        ColumnNames.isExport(table.columns()) ? mapping.with(SurveyUnits.SAVED) : mapping;
+    if (ColumnNames.isExport(table.columns())) {
+      this.mapping = mapping.ofSavedValues();
+    } else if (ColumnNames.isOurOwn(table.columns()) && !mapping.surveyUnits().isOfRelease50()) {
+      this.mapping = mapping.with(SurveyUnits.SAVED);
+    } else {
+      this.mapping = mapping;
+    }
     tableWide = Declarations.tableWide(table.metadata());
     Arrays.fill(columns, Row.ABSENT);
     Arrays.fill(conversions, Conversion.NONE);
@@ -114,19 +119,30 @@ public final class Binding {
     // A unit on only some of the corners leaves the others in doubt.
     for (Field one : Field.CORNERS) {
       for (Field other : Field.CORNERS) {
-        if (other.quantity() == Field.RA || !isInHours(one)) {
-          checkPaired(one, other);
-        }
+        checkPaired(one, other);
       }
     }
-    return with(List.of());
+    return with(DeclaredBinding.none(columns));
   }
 
   public static Binding ofColumns(Table table, List<Field> fields, Mapping mapping) {
+    return bind(table, fields, mapping).withOwnColumns();
+  }
+
+  /** Binds cones, and beside them the columns that have these numbers. */
+  public static Binding ofCatalog(Table table, Mapping mapping, int... kept) {
+    Binding binding = bind(table, Field.OF_CONE, mapping);
+    return binding.with(DeclaredBinding.at(table, kept, binding.columns));
+  }
+
+  private static Binding bind(Table table, List<Field> fields, Mapping mapping) {
     Binding binding = new Binding(table, mapping);
     binding.isOfCones = fields.contains(Field.RADIUS);
     for (Field field : fields) {
       String mapped = mapping.columns().get(field);
+      if (field == Field.RADIUS && "".equals(mapped)) {
+        continue;
+      }
       int column =
           mapped == null && (field.isRequired() || binding.isOfCones)
               ? binding.find(field)
@@ -140,7 +156,7 @@ public final class Binding {
             binding.isOfCones ? "; name it with watchlistColumns=" + field.label() + "=NAME" : "");
       }
     }
-    return binding.withPairs().withPairedUnits().with(mapping.declared());
+    return binding.withPairs().withPairedUnits();
   }
 
   /**
@@ -171,12 +187,16 @@ public final class Binding {
       }
     }
     binding.requireUnitOfTimeApplied();
-    return binding.withPairs().withPairedUnits().with(mapping.declared());
+    return binding.withPairs().withPairedUnits().withOwnColumns();
+  }
+
+  private Binding withOwnColumns() {
+    return with(DeclaredBinding.of(table, mapping, columns, nesting));
   }
 
   /** The last step of every binding. */
-  private Binding with(List<skytile.exposure.Column> own) {
-    declared = DeclaredBinding.of(table, own, columns, nesting);
+  private Binding with(DeclaredBinding own) {
+    declared = own;
     slots.addElements(0, declared.columnOfSlot());
     defaults = new Defaults(table, this, mapping.heedsRemarks(), slots);
     return this;
@@ -328,23 +348,45 @@ public final class Binding {
     }
     checkPaired(Field.FLUX_ERR, Field.FLUX);
     checkPaired(Field.DEC, Field.RA);
-    if (!isInHours(Field.RA)) {
-      checkPaired(Field.RA, Field.DEC);
-    }
+    checkPaired(Field.RA, Field.DEC);
     return this;
   }
 
-  /** Declination is never in hours, so it is in degrees beside them. */
-  private boolean isInHours(Field field) {
-    return Double.valueOf(15).equals(Units.scale(field, unitOf(field)));
-  }
-
+  /** Of a pair, one must not state a unit that neither its partner nor the survey has. */
   private void checkPaired(Field one, Field other) {
-    if (conversions[one.slot].isScaled() && has(other) && unitOf(other).isEmpty()) {
+    double scale = conversions[one.slot].scale();
+    // Declination is never in hours, so it is in degrees beside them.
+    double implied = scale == Units.HOUR && other.quantity() == Field.DEC ? 1 : scale;
+    boolean isOpen =
+        unitOf(other).isEmpty()
+            || (mapping.heedsRemarks() && hasSurveysUnit(other) && departsFromSurvey(one));
+    if (has(one) && has(other) && isOpen && implied != conversions[other.slot].scale()) {
       throw new BadInput(
           "column %s is in %s, but column %s has no unit; name its unit too"
               .formatted(Row.quote(nameOf(one)), Row.quote(unitOf(one)), Row.quote(nameOf(other))));
     }
+  }
+
+  private boolean hasSurveysUnit(Field field) {
+    Declarations declared = declarations.get(field);
+    return declared != null && declared.isOfSurvey(Aspect.UNIT);
+  }
+
+  private boolean departsFromSurvey(Field field) {
+    Field quantity = field == Field.FLUX_ERR ? Field.FLUX : field;
+    Declarations bare = new Declarations(field, Column.titled(""), List.of(), null);
+    bare.fallBackOn(surveyUnits().of(quantity));
+    return new Conversion(field, bare).scale() != conversions[field.slot].scale();
+  }
+
+  SurveyUnits surveyUnits() {
+    return mapping.surveyUnits();
+  }
+
+  /** The unit or time scale that a field is read in, as {@link Claims} count. */
+  double claimOf(Field field) {
+    Conversion conversion = conversions[field.slot];
+    return field == Field.MJD ? Claims.of(conversion.timeScale()) : conversion.scale();
   }
 
   /** The field that shows what a quantity is in: itself, or in a coverage the first of its kind. */
@@ -428,6 +470,9 @@ public final class Binding {
     Row row = new Row(table, slots.toIntArray());
     row.gather(Objects.requireNonNull(defaults).newEvidence());
     row.declare(columns.length, declared.found());
+    if (surveyUnits().isOfRelease50()) {
+      row.takeBlanksForZero();
+    }
     row.keepAsText(Field.NAME.slot);
     constants.forEach((field, value) -> row.parse(field.slot, value));
     return row;
@@ -459,11 +504,13 @@ public final class Binding {
 
   /** The columns that nothing is read from. */
   public List<Column> unread() {
+    return unreadNumbers().mapToObj(table.columns()::get).toList();
+  }
+
+  public IntStream unreadNumbers() {
     return IntStream.range(0, table.columns().size())
         .filter(
-            column -> Arrays.stream(declared.columnOfSlot()).noneMatch(taken -> taken == column))
-        .mapToObj(table.columns()::get)
-        .toList();
+            column -> Arrays.stream(declared.columnOfSlot()).noneMatch(taken -> taken == column));
   }
 
   /** Their titles. */
@@ -481,7 +528,8 @@ public final class Binding {
         text.add(field.label() + "=" + source + conversions[field.slot].describe());
       }
     }
-    declared().forEach(it -> text.add(it.column().name() + "=" + it.name()));
+    declared()
+        .forEach(it -> text.add(it.column().name() + "=" + it.name() + it.storage().describe()));
     return text.toString();
   }
 }

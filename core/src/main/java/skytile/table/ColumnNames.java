@@ -103,6 +103,17 @@ public final class ColumnNames {
             || names.containsAll(List.of("limitFlux", "withdrawn")));
   }
 
+  /**
+   * Whether this is the table of {@code simulate} or of light curves. As CSV they have bare titles,
+   * which programs rely on, but their values are in the saved terms.
+   */
+  static boolean isOurOwn(List<Column> columns) {
+    List<String> titles = columns.stream().map(Column::title).toList();
+    return titles.containsAll(List.of("exposureId", "mjd", "band", "ra", "dec", "flux", "fluxErr"))
+        && (titles.containsAll(List.of("truthId", "truthKind"))
+            || titles.containsAll(List.of("detectionId", "mag", "magErr", "withdrawn")));
+  }
+
   /** The one column that has the field's UCD, or the one of them that is marked as the main one. */
   private static int findByUcd(List<Column> columns, Field field) {
     Pattern ucd = UCDS.get(field.label());

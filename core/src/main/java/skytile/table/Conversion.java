@@ -5,6 +5,7 @@ import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import skytile.exposure.Column;
 import skytile.table.Declaration.Aspect;
 import skytile.world.BadInput;
 
@@ -61,7 +62,12 @@ public final class Conversion {
         readTime(declared);
         refuseUcd(declared, "time\\.(start|end)", field);
       }
-      case RADIUS -> readUnit(field, declared);
+      case RADIUS -> {
+        readUnit(field, declared);
+        if (!declared.isStated(Aspect.UNIT)) {
+          refuseUcd(declared, "^(phys[._](?!ang)|pos\\.distance)", field);
+        }
+      }
       default -> {}
     }
   }
@@ -85,12 +91,54 @@ public final class Conversion {
     return conversion;
   }
 
+  /**
+   * The same for one of a survey's own columns. A flux that states its unit is converted to nJy, or
+   * to the unit in the column's declared name.
+   *
+   * @param isStrict false keeps what cannot be converted, as an earlier release did
+   */
+  static Conversion ofOwn(Table.Column source, Column declared, boolean isStrict) {
+    Conversion conversion = asStored(source);
+    List<Declaration> inName = NameDeclarations.of(Field.FLUX, declared.name());
+    Double wanted = Units.scale(Field.FLUX, inName.isEmpty() ? "" : inName.getFirst().value());
+    for (Declaration stated : source.declarations()) {
+      if (stated.aspect() != Aspect.UNIT || wanted == null) {
+        continue;
+      }
+      Double given = Units.scale(Field.FLUX, stated.value());
+      boolean isReal =
+          declared.type() == Column.Type.FLOAT || declared.type() == Column.Type.DOUBLE;
+      if (given != null && isReal) {
+        conversion.scale = given / wanted;
+      } else if (isStrict
+          && (given == null ? isOtherFlux(declared, stated) : given / wanted != 1)) {
+        throw new BadInput(
+            ("column %s is in %s, which is not converted for the survey's %s %s, and alerts give"
+                    + " fluxes in nJy; convert it, or remove its unit to keep its numbers")
+                .formatted(
+                    Row.quote(source.title()),
+                    Row.quote(stated.value()),
+                    declared.type().label(),
+                    declared.name()));
+      }
+    }
+    return conversion;
+  }
+
+  private static boolean isOtherFlux(Column declared, Declaration unit) {
+    FileText words = new FileText();
+    words.add(unit.value());
+    return declared.name().matches("(?i).*flux.*")
+        && (words.findings().containsKey(Doubt.FLUX_UNIT)
+            || words.findings().containsKey(Doubt.MAGNITUDES));
+  }
+
   private static String plain(Field field) {
     return switch (field.quantity()) {
       case RA, DEC -> "give ICRS degrees";
       case FLUX, FLUX_ERR -> "give fluxes in nJy";
       case MJD -> "give the middle of the exposure as an MJD in TAI";
-      case RADIUS -> "give arcsec";
+      case RADIUS -> "give an angle, with its unit";
       case NAME -> "give text";
       case BAND -> "give the band's letter";
       default -> "give whole numbers";
@@ -153,12 +201,7 @@ public final class Conversion {
           "has no TIMESYS, and so is in UTC by the FITS standard, but in TAI by the survey's"
               + " custom; add TIMESYS, or say which with --unit mjd=UTC or --unit mjd=TAI");
     }
-    timeScale =
-        declared.agreed(
-            Aspect.TIME_SCALE,
-            TimeScale.TAI,
-            TimeScale::named,
-            "is in the time scale %s, and only TAI, UTC, TT and GPS are read; convert it to TAI");
+    timeScale = timeScaleOf(declared);
     declared.agreed(
         Aspect.TIME_PLACE,
         true,
@@ -171,6 +214,14 @@ public final class Conversion {
                 Conversion::julianDate,
                 "may count from %s, which is not applied; if it holds MJDs, say --unit mjd=MJD")
             - MJD_ORIGIN;
+  }
+
+  static TimeScale timeScaleOf(Declarations declared) {
+    return declared.agreed(
+        Aspect.TIME_SCALE,
+        TimeScale.TAI,
+        TimeScale::named,
+        "is in the time scale %s, and only TAI, UTC, TT and GPS are read; convert it to TAI");
   }
 
   private static @Nullable Double julianDate(String origin) {
@@ -209,6 +260,10 @@ public final class Conversion {
     return unit;
   }
 
+  double scale() {
+    return scale;
+  }
+
   /** Whether the values change by a factor. */
   boolean isScaled() {
     return scale != 1;
@@ -241,6 +296,11 @@ public final class Conversion {
     double value = row.real(slot) * scale;
     // Adding zero would turn -0.0 into 0.0, and positions are kept bit for bit.
     return timeScale.toTai(offsetDays == 0 ? value : value + offsetDays);
+  }
+
+  /** From here up, a real of this column may be a whole number that has lost digits. */
+  double exactIntegers() {
+    return isFloat32 ? EXACT_IN_FLOAT32 : 0x1p53;
   }
 
   long integer(Row row, int slot) {

@@ -38,6 +38,9 @@ public final class Declarations {
   /** What the column or the user says, and not just the table. */
   private final Set<Aspect> stated = EnumSet.noneOf(Aspect.class);
 
+  /** What only the survey says. */
+  private final Set<Aspect> ofSurvey = EnumSet.noneOf(Aspect.class);
+
   /**
    * @param given what the user says, in the words that may stand in a title's brackets
    */
@@ -77,12 +80,18 @@ public final class Declarations {
   public void fallBackOn(@Nullable String given) {
     if (given != null) {
       boolean isPlaced = isPlaced();
-      overlay(
+      List<Declaration> open =
           words(given).stream()
               .filter(each -> all(each.aspect()).isEmpty())
               .filter(each -> !isPlaced || each.aspect() == Aspect.UNIT)
-              .toList());
+              .toList();
+      overlay(open);
+      open.forEach(each -> ofSurvey.add(each.aspect()));
     }
+  }
+
+  boolean isOfSurvey(Aspect aspect) {
+    return ofSurvey.contains(aspect);
   }
 
   boolean isPlaced() {

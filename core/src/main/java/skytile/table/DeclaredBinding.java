@@ -27,7 +27,8 @@ record DeclaredBinding(List<DeclaredColumn> found, int[] columnOfSlot) {
    *
    * @param nesting what the names of columns beside nested positions begin with
    */
-  static DeclaredBinding of(Table table, List<Column> declared, int[] ofFields, String nesting) {
+  static DeclaredBinding of(Table table, Mapping mapping, int[] ofFields, String nesting) {
+    List<Column> declared = mapping.declared();
     if (declared.isEmpty()) {
       return none(ofFields);
     }
@@ -54,10 +55,31 @@ record DeclaredBinding(List<DeclaredColumn> found, int[] columnOfSlot) {
         }
         int slot = slotOf(at, slots);
         int mask = slotOf(titles.indexOf(source.title() + ".mask"), slots);
-        found.add(
-            new DeclaredColumn(
-                number, wanted, source.name(), slot, mask, Conversion.asStored(source)));
+        Conversion conversion =
+            mapping.surveyUnits().isOfRelease50()
+                ? Conversion.asStored(source)
+                : Conversion.ofOwn(source, wanted, mapping.heedsRemarks());
+        found.add(new DeclaredColumn(number, wanted, source.name(), slot, mask, conversion));
       }
+    }
+    return new DeclaredBinding(found, slots.toIntArray());
+  }
+
+  /** For a catalogue, which keeps the columns with these numbers in their own units. */
+  static DeclaredBinding at(Table table, int[] kept, int[] ofFields) {
+    List<String> titles = table.columns().stream().map(Table.Column::title).toList();
+    IntArrayList slots = new IntArrayList(ofFields);
+    List<DeclaredColumn> found = new ArrayList<>();
+    for (int at : kept) {
+      Table.Column source = table.columns().get(at);
+      found.add(
+          new DeclaredColumn(
+              found.size(),
+              new Column(source.title(), Column.Type.DOUBLE, false),
+              source.title(),
+              slotOf(at, slots),
+              slotOf(titles.indexOf(source.title() + ".mask"), slots),
+              Conversion.asStored(source)));
     }
     return new DeclaredBinding(found, slots.toIntArray());
   }

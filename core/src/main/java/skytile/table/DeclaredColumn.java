@@ -12,8 +12,9 @@ import skytile.exposure.ExtrasBuffer;
 import skytile.world.BadInput;
 
 /**
- * One of a survey's own columns, as a table has it. Its values are kept as they are, in whatever
- * unit. A number is rounded to a float or a double, but never to a whole number.
+ * One of a survey's own columns, as a table has it. Its values are kept as they are, unless they
+ * are {@linkplain Conversion#ofOwn fluxes in another unit}. A number is rounded to a float or a
+ * double, but never to a whole number.
  *
  * @param name as the table spells it
  * @param slot where a {@link Row} shows it
@@ -46,7 +47,7 @@ public record DeclaredColumn(
   }
 
   /**
-   * The row's value whatever the type: a Long if it is written whole or is a truth, and NaN for
+   * The row's value whatever the type: a Long if it is surely whole or is a truth, and NaN for
    * none.
    */
   public Number number(Row row) {
@@ -56,8 +57,15 @@ public record DeclaredColumn(
       return row.integer(slot);
     } else if (row.isText(slot) && row.text(slot).matches("(?i)true|false")) {
       return truth(row);
+    } else if (row.isPastALong(slot)) {
+      throw new BadInput("it is a whole number of 2^63 or more, which would lose digits");
     }
-    return real(row);
+    double value = real(row);
+    boolean isWhole =
+        Math.abs(value) < storage.exactIntegers()
+            && Double.compare(value, (double) (long) value) == 0
+            && !row.isRoundedToWhole(slot);
+    return isWhole ? (Number) (long) value : (Number) value;
   }
 
   private boolean hasValue(Row row) {
@@ -81,7 +89,7 @@ public record DeclaredColumn(
 
   private double real(Row row) {
     if (!row.isText(slot)) {
-      return row.nearestDouble(slot);
+      return row.nearestDouble(slot) * storage.scale();
     }
     return switch (row.text(slot).toLowerCase(Locale.ROOT)) {
       case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
@@ -92,7 +100,7 @@ public record DeclaredColumn(
 
   private float asFloat(Row row) {
     double value = real(row);
-    float nearest = row.isText(slot) ? (float) value : row.nearestFloat(slot);
+    float nearest = row.isText(slot) || storage.isScaled() ? (float) value : row.nearestFloat(slot);
     if (Float.isInfinite(nearest) && Double.isFinite(value)) {
       throw new BadInput(value + " is too large for a float");
     }

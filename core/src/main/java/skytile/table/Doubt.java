@@ -3,8 +3,9 @@ package skytile.table;
 import java.util.List;
 
 /**
- * A way in which a default can be wrong, with the words that suggest it. Nothing asks which column
- * a word is near, or what its sentence means: journal/stated-units.md says why.
+ * A way in which a default can be wrong, with the words that suggest it. Against a default, nothing
+ * asks which column a word is near: journal/stated-units.md says why. Against the survey's
+ * statement, only its {@link Claims} count.
  *
  * <p>The words are written as {@link WordTree#put} takes them.
  */
@@ -24,6 +25,8 @@ public enum Doubt {
       rad, rads, radian, radians, radianes, radianos, radianti, bogenma*, pi,
       \u0440\u0430\u0434\u0438\u0430\u043d*, *\u5f27\u5ea6*\
       """),
+  /** Any other unit of a position. Sound files have all its words, so it is only claimed. */
+  ANGLE(Field.RA, "deg", ""),
   FRAME(
       Field.RA,
       "ICRS",
@@ -95,8 +98,15 @@ public enum Doubt {
       Field.RADIUS,
       "arcsec",
       """
-      arcmin*, arc min, arc minutes, amin, minutes, mas, milliarc*, rad, rads, radian, radians,
-      pix, pixel, pixels, pc, kpc, mpc, diameter, diameters\
+      arcmin*, arc min, arc minutes, amin, minutes, rad, rads, radian, radians, diameter, diameters\
+      """),
+  RADIUS_OF_OTHERS(
+      Field.RADIUS,
+      "arcsec",
+      """
+      mas, milliarc*, pix, pixel, pixels, pc, kpc, mpc, *parsec*, light years, solar radi*, solrad,
+      rsun, r sun, rsol, stellar radi*, earth radi*, jupiter radi*, planet radi*, planetary radi*,
+      physical radi*, linear radi*, in km, in au, in solar units\
       """),
   RADIUS_IN_DEGREES(
       Field.RADIUS, "arcsec", "deg, degs, degree, degrees, \u00b0, degr\u00e9s, grad, grados");
@@ -136,12 +146,21 @@ public enum Doubt {
     this.usualNumber = usualNumber;
   }
 
-  /** Most tables have other columns of magnitudes or degrees, whose names and units say so. */
+  /** Most tables have other columns of magnitudes, degrees or distances, whose titles say so. */
   boolean isUsualInATitle() {
-    return this == MAGNITUDES || this == RADIUS_IN_DEGREES;
+    return this == MAGNITUDES || this == RADIUS_IN_DEGREES || this == RADIUS_OF_OTHERS;
+  }
+
+  /** That of the unit of a position, a flux or a time. */
+  static Doubt ofUnit(Field quantity) {
+    return switch (quantity) {
+      case RA -> ANGLE;
+      case MJD -> TIME;
+      default -> FLUX_UNIT;
+    };
   }
 
   private static List<String> split(String words) {
-    return List.of(words.split(",\\s+", -1));
+    return words.isEmpty() ? List.of() : List.of(words.split(",\\s+", -1));
   }
 }

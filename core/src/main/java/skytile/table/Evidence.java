@@ -32,6 +32,9 @@ public final class Evidence {
 
   private final FileText sinceLastRow = new FileText();
 
+  /** Those of the watched columns' cells. */
+  private final Claims ofCells = new Claims();
+
   /** For each watched column, its last cell and what that raised. Most have one value. */
   private final String[] lastCells;
 
@@ -130,8 +133,8 @@ public final class Evidence {
       lastCells[at] = cell;
       ofLastCells[at] = new FileText();
       if (!cell.isEmpty() && !cell.equals("NaN")) {
-        ofLastCells[at].add(cell);
-        ofLastCells[at].addTitle(watched.get(at).title() + " " + cell);
+        ofLastCells[at].addCell(watched.get(at).title(), cell);
+        ofCells.addUnits(ofLastCells[at].claims());
       }
     }
     return ofLastCells[at];
@@ -152,6 +155,7 @@ public final class Evidence {
   Evidence plus(Evidence later) {
     comments.addAll(later.comments);
     comments.addAll(later.sinceLastRow);
+    ofCells.addAll(later.ofCells);
     later.firm.forEach(firm::putIfAbsent);
     tally.add(later.tally);
     decimalRas += later.decimalRas;
@@ -169,6 +173,18 @@ public final class Evidence {
     all.keySet().removeIf(this::isSettled);
     firm.forEach(all::putIfAbsent);
     return all;
+  }
+
+  /** Those of the comments among the rows, and of the watched columns. */
+  Claims claims() {
+    Claims all = new Claims();
+    List.of(ofCells, comments.claims(), sinceLastRow.claims()).forEach(all::addAll);
+    return all;
+  }
+
+  /** Whether the values of all rows rule the doubt out. */
+  boolean rulesOut(Doubt doubt) {
+    return isSettled(doubt) && !firm.containsKey(doubt);
   }
 
   private boolean isSettled(Doubt doubt) {

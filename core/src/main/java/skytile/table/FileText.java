@@ -4,8 +4,11 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -14,7 +17,8 @@ import org.apache.commons.lang3.StringUtils;
 
 /**
  * What the free text of a file puts in doubt. It is given all of that text, keeps none of it but
- * the first word of each {@link Doubt}, and takes time in proportion to it. For one thread.
+ * the first word of each {@link Doubt} and its {@link Claims}, and takes time in proportion to it.
+ * For one thread.
  */
 public final class FileText {
   /**
@@ -53,7 +57,33 @@ public final class FileText {
   /** Of the text that is being scanned: whether it is a title, and which doubts are decided. */
   private boolean isTitle;
 
+  private boolean hasAWord;
+
   private final Set<Doubt> decided = EnumSet.noneOf(Doubt.class);
+
+  private final Claims claims = new Claims();
+
+  /** Those in the columns' own descriptions, by their names. */
+  private final Map<String, Claims> described = new HashMap<>();
+
+  private String column = "";
+
+  /** Says that the text from now on describes this column, or none if the title is empty. */
+  public void speakOf(String title) {
+    column = title;
+  }
+
+  Claims claims() {
+    return claims;
+  }
+
+  Claims claimsOf(String title) {
+    return described.getOrDefault(keyOf(title), new Claims());
+  }
+
+  private static String keyOf(String title) {
+    return ColumnNames.lastPart(Table.Column.titled(title.strip()).name());
+  }
 
   public Map<Doubt, Finding> findings() {
     return findings;
@@ -62,6 +92,33 @@ public final class FileText {
   /** Takes a comment, a card, a description or any other text that belongs together. */
   public void add(String text) {
     scan(text, false);
+    claim(text);
+  }
+
+  /** Takes a cell of a column that is not read. Its title says what it is about. */
+  void addCell(String title, String cell) {
+    scan(cell, false);
+    scan(title + " " + cell, true);
+    claim(title + " " + cell);
+  }
+
+  /** Follows the scan of the same text, and allocates nothing for most. */
+  private void claim(String text) {
+    if (!hasAWord && !Claims.hasACue(text)) {
+      return;
+    } else if (column.isEmpty()) {
+      claims.add(text, false);
+      return;
+    }
+    Claims own = new Claims();
+    own.add(text, true);
+    if (!own.isEmpty()) {
+      addDescribed(keyOf(column), own);
+    }
+  }
+
+  private void addDescribed(String key, Claims more) {
+    described.computeIfAbsent(key, _ -> new Claims()).addAll(more);
   }
 
   /** Takes the name or the unit of a column that is not read. */
@@ -71,6 +128,8 @@ public final class FileText {
 
   public void addAll(FileText other) {
     other.findings.forEach(findings::putIfAbsent);
+    claims.addAll(other.claims);
+    other.described.forEach(this::addDescribed);
   }
 
   /** Takes an entry of a file's metadata, whose value may be JSON. */
@@ -79,9 +138,11 @@ public final class FileText {
       add(key + ": " + value);
       return;
     }
+    String outer = column;
     try (JsonParser json = JSON.createParser(value)) {
       addJson(key, json);
     } catch (IOException notJson) {
+      column = outer;
       add(key + ": " + value);
     }
   }
@@ -91,11 +152,13 @@ public final class FileText {
     int depth = 0;
     int columnsDepth = Integer.MAX_VALUE;
     String key = Row.shortened(name);
+    Deque<String> outerColumns = new ArrayDeque<>();
     for (JsonToken token; (token = json.nextToken()) != null; ) {
       if (token == JsonToken.FIELD_NAME) {
         key = Row.shortened(json.currentName());
       } else if (token.isStructStart()) {
         depth++;
+        outerColumns.push(column);
         if (key.equals("fields") || key.endsWith("columns")) {
           columnsDepth = Math.min(columnsDepth, depth);
         }
@@ -103,26 +166,36 @@ public final class FileText {
       } else if (token.isStructEnd()) {
         columnsDepth = depth-- == columnsDepth ? Integer.MAX_VALUE : columnsDepth;
         key = "";
+        column = outerColumns.pop();
       } else if (depth < columnsDepth || !OF_A_COLUMN.contains(key)) {
         add(key + ": " + json.getText());
       } else if (key.startsWith("unit")) {
         addTitle(json.getText());
+      } else if (key.equals("name")) {
+        column = json.getText();
       }
     }
   }
 
   private void scan(String text, boolean asATitle) {
     isTitle = asATitle;
+    hasAWord = false;
     decided.clear();
+    findWords(text, noting);
+  }
+
+  /** Shows the visitor every word of a doubt that is in no harmless phrase. */
+  static void findWords(String text, WordTree.Visitor<Doubt> visitor) {
     for (int at = 0, next; at < text.length(); at = Math.max(next, at + 1)) {
       next = HARMLESS.find(text, at, (_, _, _, _) -> {});
       if (next == at) {
-        WORDS.find(text, at, noting);
+        WORDS.find(text, at, visitor);
       }
     }
   }
 
   private void note(Doubt doubt, String text, int from, int to) {
+    hasAWord = true;
     if (findings.containsKey(doubt)
         || !decided.add(doubt)
         || (isTitle && doubt.isUsualInATitle())
@@ -146,7 +219,7 @@ public final class FileText {
   }
 
   /** A factor with no number is a unit, which has a word of its own if it matters. */
-  private static boolean hasOnlyTheUsualNumber(Doubt doubt, String text) {
+  static boolean hasOnlyTheUsualNumber(Doubt doubt, String text) {
     if (Double.isNaN(doubt.usualNumber)) {
       return false;
     }

@@ -77,6 +77,24 @@ public record Mapping(
     return new Mapping(columns, units, values, skipsOtherTables, declared, false, surveyUnits);
   }
 
+  /**
+   * For a table that skytile wrote, whose values are converted, whatever its columns are called.
+   */
+  public Mapping ofSavedValues() {
+    return ignoringRemarks().with(SurveyUnits.SAVED);
+  }
+
+  /** That of an MJD which is stated beside tables, as in a manifest. It is a bare column's. */
+  public TimeScale timeScale() {
+    if (surveyUnits.isOfRelease50()) {
+      return TimeScale.TAI;
+    }
+    Declarations declared =
+        new Declarations(Field.MJD, Table.Column.titled("mjd"), List.of(), units.get(Field.MJD));
+    declared.fallBackOn(surveyUnits.of(Field.MJD));
+    return Conversion.timeScaleOf(declared);
+  }
+
   /** Version 2 read a coverage's depth in the unit that was given for the flux. */
   public Mapping asInVersion2() {
     Map<Field, String> all = new HashMap<>(units);

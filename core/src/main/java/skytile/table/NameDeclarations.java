@@ -27,7 +27,14 @@ public final class NameDeclarations {
   private static final Pattern AT_THE_SUN = Pattern.compile("[bh]m?jd.*|bary.*|helio.*");
   private static final Pattern ANGLE =
       Pattern.compile(
-          "(?:.*(?:ra|dec?|radius|alpha|delta|2000|icrs))?(deg|degrees?|rad|radians?|h|hrs?|hours?|hourangle|arc(?:min(?:ute)?|sec(?:ond)?)s?|mas)");
+          "(?:.*(?:ra|dec?|radius|alpha|delta|2000|icrs)|.*[0-9](?=arc|deg))?(deg|degrees?|rad|radians?|h|hrs?|hours?|hourangle|arc(?:min(?:ute)?|sec(?:ond)?)s?|mas)");
+
+  /** Lengths and pixels, which are refused, and the short names of two angles. */
+  private static final Pattern OF_A_RADIUS =
+      Pattern.compile(
+          "(?:.*radius|.*[0-9]|re?|reff)?([km]?pc|(?:kilo|mega)?parsecs?|k?ly|au|km|px|pix|pixels?"
+              + "|image|sun|sol|solar|solrad|earth|jup|jupiter|amin|asec)");
+
   private static final Pattern OLD_EQUINOX =
       Pattern.compile("(?:.*?(?=[bj]1[89])|ra|dec?|)([bj]?1[89][0-9]{2})");
   private static final Pattern OTHER_FRAME =
@@ -76,6 +83,9 @@ public final class NameDeclarations {
           add(all, Aspect.UNIT, ANGLE.matcher(word));
           add(all, Aspect.EQUINOX, OLD_EQUINOX.matcher(word));
           add(all, Aspect.FRAME, OTHER_FRAME.matcher(word));
+          if (field == Field.RADIUS) {
+            add(all, Aspect.UNIT, OF_A_RADIUS.matcher(word));
+          }
         }
         case FLUX, FLUX_ERR -> {
           add(all, Aspect.UNIT, MAGNITUDE.matcher(word));

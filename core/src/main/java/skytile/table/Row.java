@@ -45,10 +45,12 @@ public final class Row {
   private final double[] nearestDoubles;
   private final float[] nearestFloats;
   private final boolean[] isRoundedToWhole;
+  private final boolean[] isPastALong;
   private final boolean[] feedsDeclared;
   private final String[] texts;
   private int textSlot = ABSENT;
   private int firstDeclaredSlot = Integer.MAX_VALUE;
+  private boolean takesBlanksForZero;
   private long number;
   private long line;
   private @Nullable String defect;
@@ -71,6 +73,7 @@ public final class Row {
     nearestDoubles = new double[kinds.length];
     nearestFloats = new float[kinds.length];
     isRoundedToWhole = new boolean[kinds.length];
+    isPastALong = new boolean[kinds.length];
     feedsDeclared = new boolean[kinds.length];
     texts = new String[kinds.length];
   }
@@ -95,6 +98,10 @@ public final class Row {
     if (defect != null) {
       throw new BadInput(defect);
     }
+  }
+
+  public boolean isWellShaped() {
+    return defect == null;
   }
 
   public boolean isEmpty(int slot) {
@@ -137,6 +144,11 @@ public final class Row {
   /** Whether {@link #real} is a whole number other than the number that was written. */
   boolean isRoundedToWhole(int slot) {
     return kinds[slot] == Kind.REAL && isRoundedToWhole[slot];
+  }
+
+  /** Whether the cell is written as a whole number, but is a real since no long holds it. */
+  boolean isPastALong(int slot) {
+    return kinds[slot] == Kind.REAL && isPastALong[slot];
   }
 
   /** The cell as a whole number, which may be written as 7.0. */
@@ -207,6 +219,16 @@ public final class Row {
   /** Whether a declared column reads this slot, alone or beside a field. */
   public boolean feedsDeclared(int slot) {
     return feedsDeclared[slot];
+  }
+
+  /** For a table that release 5.0 may have saved. */
+  void takeBlanksForZero() {
+    takesBlanksForZero = true;
+  }
+
+  /** Whether a blank in a FITS column of integers as text is 0, as in Fortran, and not empty. */
+  public boolean takesBlanksForZero() {
+    return takesBlanksForZero;
   }
 
   /** Makes this slot take text as it is written, so that a name such as 007 or NA stays one. */
@@ -282,6 +304,7 @@ public final class Row {
     nearestDoubles[slot] = value;
     nearestFloats[slot] = (float) value;
     isRoundedToWhole[slot] = false;
+    isPastALong[slot] = false;
   }
 
   /** Gives a field another rounding of the real that was parsed. */
@@ -394,7 +417,9 @@ public final class Row {
       kinds[slot] = text.toLowerCase(Locale.ROOT).endsWith("nan") ? Kind.REAL : Kind.NO_VALUE;
     } else if (fitsLong(text)) {
       setWhole(slot, Long.parseLong(text), text.startsWith("-"));
-    } else if (!parseReal(slot, text.toCharArray(), 0, text.length())) {
+    } else if (parseReal(slot, text.toCharArray(), 0, text.length())) {
+      isPastALong[slot] = text.chars().skip(1).allMatch(Row::isDigit);
+    } else {
       kinds[slot] = Kind.TEXT;
       texts[slot] = text;
     }

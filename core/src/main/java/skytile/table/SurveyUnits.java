@@ -13,8 +13,11 @@ import skytile.world.BadInput;
  * What a survey states once for all its uploads. It counts where neither a file nor an option says.
  *
  * @param statements in the words of a title's brackets, such as "deg,ICRS"
+ * @param isOfRelease50 whether files are read as release 5.0 read them, which only a resend needs.
+ *     That converted no own column and no manifest's time, did not know the tables of simulate or
+ *     of light curves, and took a blank integer in FITS text for 0
  */
-public record SurveyUnits(Map<Field, String> statements) {
+public record SurveyUnits(Map<Field, String> statements, boolean isOfRelease50) {
   public static final SurveyUnits NONE = new SurveyUnits(Map.of());
 
   /** The terms in which exposures are saved, and so those of all that skytile itself writes. */
@@ -24,6 +27,14 @@ public record SurveyUnits(Map<Field, String> statements) {
 
   public SurveyUnits {
     statements = Map.copyOf(statements);
+  }
+
+  public SurveyUnits(Map<Field, String> statements) {
+    this(statements, false);
+  }
+
+  SurveyUnits asInRelease50() {
+    return new SurveyUnits(statements, true);
   }
 
   /**
@@ -64,13 +75,13 @@ public record SurveyUnits(Map<Field, String> statements) {
     return statements.get(field.quantity());
   }
 
-  /** As {@link #parse} takes it. */
+  /** As {@link #parse} takes it, unless it is of release 5.0. No two readings share one. */
   @Override
   public String toString() {
     Map<Field, String> inOrder = new EnumMap<>(Field.class);
     inOrder.putAll(statements);
     return inOrder.entrySet().stream()
         .map(each -> each.getKey().label() + "=" + each.getValue())
-        .collect(Collectors.joining(" "));
+        .collect(Collectors.joining(" ", "", isOfRelease50 ? " (5.0)" : ""));
   }
 }

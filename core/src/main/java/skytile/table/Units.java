@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The factors from the units that files declare to degrees, nanojanskys, days and arcsec. */
 public final class Units {
-  private static final double HOUR = 15;
+  static final double HOUR = 15;
   private static final double ARCSEC = 1 / 3600.0;
   private static final Map<String, Double> DEGREES =
       spelt(
@@ -21,9 +21,9 @@ public final class Units {
               Math.toDegrees(1),
               "h hr hrs hour hours hourangle hms h:m:s hh:mm:ss",
               HOUR,
-              "arcmin arcmins arcminute arcminutes ' ′",
+              "amin arcmin arcmins arcminute arcminutes ' ′",
               1 / 60.0,
-              "arcsec arcsecs arcsecond arcseconds \" ″",
+              "asec arcsec arcsecs arcsecond arcseconds \" ″",
               ARCSEC,
               "mas",
               1 / 3.6e6));
@@ -67,8 +67,7 @@ public final class Units {
     }
     Matcher zeroPoint = ZERO_POINT.matcher(unit);
     if (zeroPoint.matches() && (field.quantity() == Field.FLUX || field == Field.FLUX_ERR)) {
-      double brighter = Doubt.ZERO_POINT.usualNumber - Double.parseDouble(zeroPoint.group(1));
-      return StrictMath.pow(10, brighter / 2.5);
+      return ofZeroPoint(Double.parseDouble(zeroPoint.group(1)));
     }
     // VizieR quotes its sexagesimal units.
     String lower =
@@ -83,6 +82,11 @@ public final class Units {
       case MJD -> DAYS.get(lower);
       default -> null;
     };
+  }
+
+  /** In nJy, the flux that has this AB magnitude. */
+  static double ofZeroPoint(double magnitude) {
+    return StrictMath.pow(10, (Doubt.ZERO_POINT.usualNumber - magnitude) / 2.5);
   }
 
   private static Map<String, Double> spelt(Map<String, Double> byAllSpellings) {

@@ -33,8 +33,11 @@ public record UnitsHistory(String stated, List<String> earlier) {
 
   /** Those for a resend. Its text raises no doubt, since its saved content shows what is right. */
   public List<Mapping> earlierMappings(Mapping mapping) {
-    return earlier.stream()
-        .map(it -> mapping.ignoringRemarks().with(SurveyUnits.parse(it)))
+    Stream<SurveyUnits> ofRelease50 =
+        Stream.concat(Stream.of(stated), earlier.stream())
+            .map(it -> SurveyUnits.parse(it).asInRelease50());
+    return Stream.concat(earlier.stream().map(SurveyUnits::parse), ofRelease50)
+        .map(mapping.ignoringRemarks()::with)
         .toList();
   }
 }

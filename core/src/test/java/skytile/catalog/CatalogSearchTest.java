@@ -100,7 +100,7 @@ class CatalogSearchTest {
             M31,3,4,0.5,,false,x,6
             """);
     assertThat(Column.format(label.columns()))
-        .isEqualTo("ra:double,dec:double,g_r:double,c2mass:long,agn:long");
+        .isEqualTo("ra:double,dec:double,g_r:double,c2mass:long,agn:long,row_2:long");
     CatalogSearch search = new CatalogSearch(shelf, label.hash(), 1);
     long first = search.nearest(Vector.of(359, 2));
     assertThat(Double.longBitsToDouble(search.bits(first, 0))).isEqualTo(359);
@@ -117,8 +117,7 @@ class CatalogSearchTest {
         "ra,z;1,2|dec",
         "ra,dec;1,2;3,91|dec is 91.0",
         "ra,dec;1,2;,3|ra is empty",
-        "ra,dec,radius;1,2,-1|radius is -1.0",
-        "ra,dec,z,Z;1,2,3,4|'Z'"
+        "ra,dec,radius;1,2,-1|radius is -1.0"
       })
   void aBadTableIsRefusedBeforeAnyFileIsMade(String lines, String words) {
     assertThatThrownBy(() -> TestCatalogs.add(shelf, "c", lines.replace(';', '\n')))

@@ -25,7 +25,8 @@ public final class TestCatalogs {
           (_, table) ->
               hashes.add(
                   CatalogWriter.write(
-                      new CatalogReader(table, Mapping.NONE, Optional.empty()), shelf::put)));
+                      new CatalogReader(table, Mapping.NONE, Optional.empty(), false),
+                      shelf::put)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

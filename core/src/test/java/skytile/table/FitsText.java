@@ -38,6 +38,11 @@ public final class FitsText {
 
   /** A table of text, whose columns are all of one form and width. */
   public static String asciiTable(List<String> names, String form, int width, String cells) {
+    return asciiTable(names, form, width, "", cells);
+  }
+
+  public static String asciiTable(
+      List<String> names, String form, int width, String more, String cells) {
     int rowWidth = width * names.size();
     StringBuilder cards =
         new StringBuilder("XTENSION= 'TABLE'|BITPIX  = 8|NAXIS   = 2")
@@ -48,7 +53,9 @@ public final class FitsText {
           "|TTYPE%1$s  = '%2$s'|TFORM%1$s  = '%3$s'|TBCOL%1$s  = %4$s"
               .formatted(at + 1, names.get(at), form, at * width + 1));
     }
-    return header(cards.toString()) + cells + " ".repeat(Math.floorMod(-cells.length(), BLOCK));
+    return header(more.isEmpty() ? cards.toString() : cards + "|" + more)
+        + cells
+        + " ".repeat(Math.floorMod(-cells.length(), BLOCK));
   }
 
   private static String header(String cards) {

@@ -126,7 +126,10 @@ final class CoverageFiles {
           List<SpooledExposure> found;
           String which;
           if (table.manifest().isPresent()) {
-            table.manifest().get().checkAgrees(owner.id(), owner.mjd());
+            table
+                .manifest()
+                .get()
+                .checkAgrees(owner.id(), owner.mjd(), settings.mapping().timeScale());
             which = "are in its manifest and agree with its exposureId and mjd";
             found =
                 byId.getOrDefault(table.manifest().get().id(), List.of()).stream()

@@ -14,6 +14,7 @@ import skytile.exposure.ContentHash;
 import skytile.exposure.Ids;
 import skytile.table.ExposureStamp;
 import skytile.table.Field;
+import skytile.table.TimeScale;
 import skytile.world.BadInput;
 
 /**
@@ -68,10 +69,21 @@ record ExposureManifest(
         && hashes.entrySet().containsAll(other.hashes.entrySet());
   }
 
+  /** In TAI. Its line has the scale of a table's bare column. */
+  Optional<Double> time(TimeScale scale) {
+    return mjd.map(scale::toTai);
+  }
+
+  /** A table's own time may show that the line is in TAI already, as release 5.0 demanded. */
+  private Optional<Double> timeBeside(double ownMjd, TimeScale scale) {
+    return mjd.filter(it -> Math.abs(it - ownMjd) <= SpooledExposure.SAME_TIME_DAYS)
+        .or(() -> time(scale));
+  }
+
   /** What it says of every row that it lists. */
-  Map<Field, String> values() {
+  Map<Field, String> values(TimeScale scale) {
     Map<Field, String> values = new EnumMap<>(Field.class);
-    mjd.ifPresent(time -> values.put(Field.MJD, time.toString()));
+    time(scale).ifPresent(time -> values.put(Field.MJD, time.toString()));
     band.ifPresent(it -> values.put(Field.BAND, it.letter()));
     if (chips.size() == 1) {
       values.put(Field.CHIP, chips.getFirst().toString());
@@ -94,9 +106,9 @@ record ExposureManifest(
    *
    * @throws BadInput if the row is of another exposure
    */
-  ExposureStamp stampOf(ExposureStamp row) {
-    double time = mjd.orElse(row.mjd());
-    checkAgrees(row.id(), row.mjd());
+  ExposureStamp stampOf(ExposureStamp row, TimeScale scale) {
+    double time = timeBeside(row.mjd(), scale).orElse(row.mjd());
+    checkAgrees(row.id(), row.mjd(), scale);
     if (band.isPresent() && band.get() != row.band()) {
       throw disagreement("band " + band.get().letter(), row.band().letter());
     }
@@ -104,11 +116,12 @@ record ExposureManifest(
   }
 
   /** A table's id may be {@link ExposureStamp#NO_ID}, and its time NaN. */
-  void checkAgrees(long ownId, double ownMjd) {
+  void checkAgrees(long ownId, double ownMjd, TimeScale scale) {
     if (ownId != ExposureStamp.NO_ID && ownId <= Ids.MAX_EXPOSURE && ownId != id) {
       throw disagreement("exposure " + id, ownId);
-    } else if (mjd.isPresent() && Math.abs(mjd.get() - ownMjd) > SpooledExposure.SAME_TIME_DAYS) {
-      throw disagreement("mjd " + mjd.get(), ownMjd);
+    } else if (Math.abs(timeBeside(ownMjd, scale).orElse(ownMjd) - ownMjd)
+        > SpooledExposure.SAME_TIME_DAYS) {
+      throw disagreement("mjd " + mjd.orElseThrow(), ownMjd);
     }
   }
 

@@ -21,6 +21,7 @@ import skytile.table.ExposureStamp;
 import skytile.table.Field;
 import skytile.table.Row;
 import skytile.table.Table;
+import skytile.table.TimeScale;
 import skytile.table.input.CoverageReader;
 import skytile.table.input.DetectionReader;
 import skytile.table.input.TableFile;
@@ -78,6 +79,9 @@ final class FileReading {
 
   final List<Unread> unread = new ArrayList<>();
 
+  /** That of the times in manifests. */
+  final TimeScale manifestScale;
+
   private final Spool spool;
   private final IngestSettings settings;
   private final Map<Object, List<Column>> columns;
@@ -96,6 +100,7 @@ final class FileReading {
     this.spool = spool;
     this.settings = settings;
     this.skipped = skipped;
+    manifestScale = settings.mapping().timeScale();
     coverage = new CoverageFiles(spool, settings, skipped);
   }
 
@@ -156,7 +161,8 @@ final class FileReading {
     Binding own = Binding.ofFile(table, settings.mapping(), values);
     earlier = EarlierReadings.of(own, values);
     // A manifest's line fills in what the table lacks, and is otherwise held against it.
-    Map<Field, String> stated = manifest.map(ExposureManifest::values).orElseGet(HashMap::new);
+    Map<Field, String> stated =
+        manifest.map(it -> it.values(manifestScale)).orElseGet(HashMap::new);
     stated.keySet().removeIf(own::has);
     values.putAll(stated);
     Binding binding = stated.isEmpty() ? own : Binding.ofFile(table, settings.mapping(), values);
@@ -224,7 +230,7 @@ final class FileReading {
   /** The exposure of a row of the current table. Throws if the row contradicts that. */
   private SpooledExposure groupOf(ExposureStamp own) {
     Optional<ExposureManifest> manifest = sources.getLast().manifest();
-    ExposureStamp stamp = manifest.isPresent() ? manifest.get().stampOf(own) : own;
+    ExposureStamp stamp = manifest.isPresent() ? manifest.get().stampOf(own, manifestScale) : own;
     SpooledExposure spooled = groupOf(stamp, sources.size() - 1);
     if (!spooled.admit(stamp, own.id())) {
       ExposureStamp first =

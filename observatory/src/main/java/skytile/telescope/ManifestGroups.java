@@ -88,7 +88,9 @@ final class ManifestGroups {
     }
     for (ExposureManifest each : manifests) {
       if (each.mjd().isPresent() && each.band().isPresent()) {
-        var stamp = new ExposureStamp(each.id(), each.mjd().get(), each.band().get());
+        var stamp =
+            new ExposureStamp(
+                each.id(), each.time(reading.manifestScale).orElseThrow(), each.band().get());
         return reading.groupOf(stamp, tables.getFirst());
       }
     }
@@ -103,7 +105,7 @@ final class ManifestGroups {
     ExposureManifest first = spooled.manifests.getFirst();
     Map<Integer, ExposureManifest> byChip = new HashMap<>();
     for (ExposureManifest each : spooled.manifests) {
-      var _ = each.stampOf(spooled.stamp);
+      var _ = each.stampOf(spooled.stamp, reading.manifestScale);
       checkNoClash(each.previous() == first.previous(), first, each, "give it another previous");
       for (int chip : each.chips()) {
         ExposureManifest other = byChip.computeIfAbsent(chip, _ -> each);

@@ -19,6 +19,7 @@ import skytile.exposure.Band;
 import skytile.exposure.Ids;
 import skytile.table.ExposureStamp;
 import skytile.table.Mapping;
+import skytile.table.TimeScale;
 import skytile.world.BadInput;
 import skytile.world.FolderDisk;
 
@@ -183,7 +184,7 @@ public record Sealer(
     ExposureManifest manifest =
         new ExposureManifest(
             file, number.id(), number.previous(), mjd, band, own, missing, entry.hashes);
-    var _ = stamp.map(manifest::stampOf);
+    var _ = stamp.map(it -> manifest.stampOf(it, TimeScale.TAI));
     return manifest;
   }
 

@@ -186,7 +186,7 @@ final class WatchedExposures {
       for (Mapping mapping : units.resendMappings(settings.mapping())) {
         FirstRow.of(files, mapping)
             .map(row -> row.stamp().mjd())
-            .or(manifest::mjd)
+            .or(() -> manifest.time(mapping.timeScale()))
             .ifPresent(times::add);
       }
       if (!times.isEmpty()

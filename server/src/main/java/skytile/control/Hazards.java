@@ -83,7 +83,7 @@ final class Hazards {
   static Optional<String> misnamedGroup(Ledger ledger) {
     return Optional.of(
             ("Some exposures past %s lie in a file that release 5.0 may have deleted too early. If"
-                 + " this lasts, send them again, or else run `skytile go-on`.")
+                    + " this lasts, send them again, or else run `skytile go-on`.")
                 .formatted(ledger.custody().deleteWatermark()))
         .filter(_ -> ledger.hasStranded());
   }

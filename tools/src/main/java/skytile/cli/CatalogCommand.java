@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -35,7 +36,7 @@ final class CatalogCommand extends Subcommand {
         names = "--columns",
         paramLabel = "FIELD=NAME,...",
         showDefaultValue = Visibility.NEVER,
-        description = "Name the columns of ra, dec and radius.")
+        description = "Name the columns of ra, dec and radius. radius= says that there is none.")
     private String columns = "";
 
     @Option(
@@ -51,6 +52,14 @@ final class CatalogCommand extends Subcommand {
         showDefaultValue = Visibility.NEVER,
         description = "Keep only these of the other columns, and not all that hold numbers.")
     private Optional<String> only = Optional.empty();
+
+    @Option(names = "--skip-bad-rows", description = "Leave out rows that are no cones.")
+    private boolean skipBadRows;
+
+    @Option(
+        names = "--skip-other-tables",
+        description = "Take only the file's first table that has positions.")
+    private boolean skipOtherTables;
   }
 
   private static final Duration PATIENCE = Duration.ofMinutes(1);
@@ -82,7 +91,9 @@ final class CatalogCommand extends Subcommand {
   }
 
   private String upload(Path file, TableOptions options, Client admin) throws IOException {
-    Mapping mapping = WatchlistReader.mapping(options.columns, options.units);
+    Mapping cones = WatchlistReader.mapping(options.columns, options.units);
+    Mapping mapping =
+        new Mapping(cones.columns(), cones.units(), Map.of(), options.skipOtherTables);
     Optional<List<String>> only =
         options.only.map(it -> it.isEmpty() ? List.of() : List.of(it.split(",", -1)));
     List<String> hashes = new ArrayList<>();
@@ -91,17 +102,24 @@ final class CatalogCommand extends Subcommand {
           file,
           mapping,
           (_, table) -> {
-            BadInput.require(hashes.isEmpty(), "it has several tables of positions; give one");
-            CatalogReader reader = new CatalogReader(table, mapping, only);
+            if (!hashes.isEmpty()) {
+              BadInput.require(
+                  options.skipOtherTables,
+                  "it has several tables of positions; give --skip-other-tables to take the first");
+              return;
+            }
+            CatalogReader reader = new CatalogReader(table, mapping, only, options.skipBadRows);
             hashes.add(CatalogWriter.write(reader, (hash, bytes) -> put(admin, hash, bytes)));
-            reader.leftOut().forEach((it, why) -> err().printf("Left out %s: %s%n", it, why));
+            reader.notes().forEach(err()::println);
           });
     } catch (BadInput e) {
       // The readers give the remedies of a watchlist.
       throw new BadInput(
           (file + ": " + e.getMessage())
               .replace("watchlistColumns=", "--columns ")
-              .replace("watchlistUnits=", "--units "));
+              .replace("watchlistUnits=", "--units ")
+              .replaceFirst(
+                  "--units \\S*radius=\\S+$", "$0. If it is no angle, give --columns radius="));
     }
     return hashes.getFirst();
   }

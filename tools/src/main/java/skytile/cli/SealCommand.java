@@ -40,7 +40,10 @@ final class SealCommand extends Subcommand implements Callable<Integer> {
       description = "The exposure before it, or 0 for a survey's first. Default: its id less one.")
   private @Nullable Long previous;
 
-  @Option(names = "--mjd", paramLabel = "MJD", description = "Its time (mid-exposure, TAI).")
+  @Option(
+      names = "--mjd",
+      paramLabel = "MJD",
+      description = "Its time at mid-exposure, in the scale that the survey states, or else TAI.")
   private @Nullable Double mjd;
 
   @Option(names = "--band", paramLabel = "BAND", description = "Its band (u g r i z y).")

@@ -43,7 +43,10 @@ final class UnitsCommand extends Subcommand implements Callable<Integer> {
                 ? "The survey states no units."
                 : "Where a table does not say otherwise: " + stated);
     if (stated.contains("mjd=")) {
-      out().println("A time in an upload's URL, in --mjd or in a path is always an MJD in TAI.");
+      out()
+          .println(
+              "A manifest's mjd has that scale too. A time in an upload's URL, in --mjd or in a"
+                  + " path is always an MJD in TAI.");
     }
     return 0;
   }

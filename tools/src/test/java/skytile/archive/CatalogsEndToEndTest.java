@@ -1,5 +1,6 @@
 package skytile.archive;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,6 +27,7 @@ import skytile.client.Upload;
 import skytile.node.Ports;
 import skytile.node.TestCluster;
 import skytile.node.TestMirror;
+import skytile.table.FitsText;
 import skytile.world.Await;
 import skytile.world.FolderDisk;
 import skytile.world.Folders;
@@ -183,6 +185,34 @@ class CatalogsEndToEndTest {
   private void addRow(Path dir, String name, String place) throws IOException {
     Path table = Files.writeString(folder.resolve("row.csv"), "ra,dec\n" + place + "\n");
     succeeding(dir, "catalog", "add", name, table);
+  }
+
+  @Test
+  void eachRefusalOfATableNamesAWayInThatWorks() throws Exception {
+    String sources = FitsText.primary("") + FitsText.table("ra,dec", "", 1, 2);
+    Map<String, String> ways =
+        Map.of(
+            sources + FitsText.table("GLON,GLAT", "", 3.5, 4.5),
+            "--skip-other-tables",
+            sources + FitsText.table("ra,dec", "", 3, 4),
+            "--skip-other-tables",
+            "ra,dec\n1,2\n3,99\n",
+            "--skip-bad-rows",
+            "# radius in solar radii\nra,dec,radius\n1,2,3\n",
+            "--columns radius=");
+    Path dir = folder.resolve("cluster");
+    try (TestCluster cluster = TestCluster.start(dir, 1, Map.of("shards", "2"));
+        Client client = cluster.client()) {
+      for (Map.Entry<String, String> way : ways.entrySet()) {
+        Path table = Files.writeString(folder.resolve("table"), way.getKey(), ISO_8859_1);
+        assertThatThrownBy(() -> succeeding(dir, "catalog", "add", "c", table))
+            .hasMessageContaining(way.getValue());
+        succeeding(dir, "catalog", "add", "c", table, way.getValue().replace(' ', '='));
+        assertThat(client.json("/v1/catalogs", "catalogs").findValuesAsText("rows"))
+            .containsExactly("1");
+        succeeding(dir, "catalog", "remove", "c");
+      }
+    }
   }
 
   private static String digestOf(Client client, Subscription wanted) throws Exception {

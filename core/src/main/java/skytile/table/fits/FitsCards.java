@@ -1,6 +1,8 @@
 package skytile.table.fits;
 
 import java.lang.foreign.MemorySegment;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import skytile.table.FileFormat;
@@ -20,6 +22,10 @@ final class FitsCards {
   private static final Pattern OF_A_COLUMN =
       Pattern.compile("(HIERARCH XT )?T(TYPE|UNIT|CUNI|UCD|FORM|DISP)[0-9]+ *= *'([^']|'')*'");
 
+  /** A card about one column, with that column's number. */
+  private static final Pattern NUMBERED =
+      Pattern.compile("T(TYPE|UNIT|UCD|FORM|DISP|COMM|DESC|DOC)([0-9]+) *= *'([^']*)");
+
   private FitsCards() {}
 
   /** Gives the text all cards but those that hold Astropy's YAML, which is returned. */
@@ -27,6 +33,7 @@ final class FitsCards {
     StringBuilder yaml = new StringBuilder();
     boolean isInYaml = false;
     String last = "";
+    Map<String, String> titles = new HashMap<>();
     for (long at = 0; at < cards.byteSize(); at += FitsUtil.CARD_LENG) {
       String card = FileFormat.start(cards.asSlice(at), FitsUtil.CARD_LENG).stripTrailing();
       String line = card.substring(Math.min(KEY_CHARS, card.length()));
@@ -36,6 +43,9 @@ final class FitsCards {
         // A backslash marks a line that goes on.
         yaml.append(line.endsWith("\\") ? line.substring(0, line.length() - 1) : line + "\n");
       } else if (!OF_THE_WRITER.matcher(card).lookingAt()) {
+        if (!card.startsWith("CONTINUE")) {
+          text.speakOf(columnOf(card, titles));
+        }
         Matcher declaration = OF_A_COLUMN.matcher(card);
         text.add(declaration.lookingAt() ? card.substring(declaration.end()) : card);
         // A long comment or value is cut anywhere, even within a word.
@@ -48,6 +58,18 @@ final class FitsCards {
       }
       last = card;
     }
+    text.speakOf("");
     return yaml.toString();
+  }
+
+  /** Empty for a card that is about no column, or one whose title is still to come. */
+  private static String columnOf(String card, Map<String, String> titles) {
+    Matcher numbered = NUMBERED.matcher(card);
+    if (!numbered.lookingAt()) {
+      return "";
+    } else if (numbered.group(1).equals("TYPE")) {
+      titles.put(numbered.group(2), numbered.group(3));
+    }
+    return titles.getOrDefault(numbered.group(2), "");
   }
 }

@@ -241,7 +241,9 @@ final class FitsTable implements Table {
   /** STIL may round a real twice, so a declared column takes it from the text. */
   private void setFromText(
       Row row, int slot, @Nullable Object cell, FitsTextColumn text, long number) {
-    if ((cell instanceof Double || cell instanceof Float)
+    if (cell instanceof Number && !row.takesBlanksForZero() && text.isBlank(data, number)) {
+      row.setEmpty(slot);
+    } else if ((cell instanceof Double || cell instanceof Float)
         && row.feedsDeclared(slot)
         && !row.keepsAsText(slot)
         && text.isPlain()) {

@@ -36,6 +36,10 @@ record FitsTextColumn(
     return text.equals(nullMarker) ? null : text;
   }
 
+  boolean isBlank(MemorySegment data, long row) {
+    return text(data, row).isEmpty();
+  }
+
   /**
    * A real that STIL has accepted, in the usual spelling. In Fortran's, an exponent may begin with
    * D or with just its sign, and the form says where a point that is left out belongs.

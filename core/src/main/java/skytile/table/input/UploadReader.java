@@ -25,7 +25,6 @@ import skytile.table.Field;
 import skytile.table.Mapping;
 import skytile.table.ReadBudget;
 import skytile.table.Row;
-import skytile.table.SurveyUnits;
 import skytile.table.Table;
 import skytile.world.BadInput;
 
@@ -129,7 +128,7 @@ public final class UploadReader {
     // The senders of 4.1 convert a file's units as ours do, but state none.
     boolean isConverted = parts.stream().anyMatch(part -> ExposureWriter.isOwnAvro(part.bytes()));
     UploadReader upload =
-        new UploadReader(parts, isConverted ? mapping.with(SurveyUnits.SAVED) : mapping, maxRows);
+        new UploadReader(parts, isConverted ? mapping.ofSavedValues() : mapping, maxRows);
     List<Reading> readings =
         upload.stream(parts).map(upload::readPart).toList().stream().flatMap(List::stream).toList();
     List<BadInput> faults = new ArrayList<>();

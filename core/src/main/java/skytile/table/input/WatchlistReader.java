@@ -3,6 +3,7 @@ package skytile.table.input;
 import java.lang.foreign.MemorySegment;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.regex.Pattern;
 import skytile.table.Binding;
 import skytile.table.ColumnNames;
 import skytile.table.Field;
@@ -21,6 +22,8 @@ public final class WatchlistReader {
   public interface Visitor {
     void cone(double raDeg, double decDeg, double radiusArcsec, String name);
   }
+
+  private static final Pattern NO_RADIUS = Pattern.compile("(?i)^radius=(,|$)|,radius=(?=,|$)");
 
   private final Binding binding;
   private final double defaultRadiusArcsec;
@@ -77,12 +80,16 @@ public final class WatchlistReader {
   /**
    * What a user says of a watchlist.
    *
-   * @param columns such as "ra=alpha,dec=delta", or empty
+   * @param columns such as "ra=alpha,dec=delta", or empty. "radius=" says that there is none
    * @param units such as "ra=h,ICRS,radius=arcmin", or empty
    */
   public static Mapping mapping(String columns, String units) {
-    return new Mapping(
-        Mapping.parse(columns, Field.OF_NAMED_CONE), Mapping.parse(units, Field.OF_CONE), Map.of());
+    String named = NO_RADIUS.matcher(columns).replaceFirst("");
+    Map<Field, String> byField = Mapping.parse(named, Field.OF_NAMED_CONE);
+    if (!named.equals(columns)) {
+      BadInput.require(byField.put(Field.RADIUS, "") == null, "radius is given twice");
+    }
+    return new Mapping(byField, Mapping.parse(units, Field.OF_CONE), Map.of());
   }
 
   /** Whether a file's rows may take far more memory than its size suggests. */

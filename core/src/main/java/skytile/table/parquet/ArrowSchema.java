@@ -74,7 +74,9 @@ final class ArrowSchema {
       String value = text(entry.valueAsByteBuffer());
       Aspect aspect = KEYS.get(ColumnNames.key(key));
       if (aspect == null) {
+        text.speakOf(name);
         text.addNote(key, value);
+        text.speakOf("");
       } else {
         facts = facts.with(aspect, StringUtils.left(value, ParquetTable.MAX_NAME_CHARS));
         require(facts.declarations().size() <= MAX_DECLARATIONS);

@@ -50,7 +50,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   private final RowNames rowNames;
   private boolean isBelowARow;
   private boolean isHeaderAComment;
-  private boolean hasGap;
+  private int gaps;
   private long firstRowLine;
 
   /** Why rows may be missing or misread, which no skipping of bad rows can mend. */
@@ -97,7 +97,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     fields = 0;
     lastFilledField = 0;
     commentProblem = null;
-    hasGap = false;
+    gaps = 0;
     longValues.clear();
     worded.clear();
     this.line = line;
@@ -106,7 +106,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   @Override
   protected void addField(char[] chars, int offset, int length, boolean quoted) {
     if (length == 0 && separator == ' ' && !quoted) {
-      hasGap = true;
+      gaps++;
       return;
     }
     int column = fields++;
@@ -129,6 +129,9 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     }
     if (column == 0 && isFilled && !rowNames.hasSeenEnough()) {
       rowNames.seeFirstCell(new String(chars, offset, length), quoted);
+    }
+    if (column == 1 && !rowNames.hasSeenEnough()) {
+      rowNames.seeSecondCell(new String(chars, offset, length));
     }
     totals.see(column, chars, offset, length);
     int slot = row.slotOf(column);
@@ -332,7 +335,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     }
     if (!rowNames.hasSeenEnough()) {
       firstRowLine = firstRowLine == 0 ? line : firstRowLine;
-      rowNames.endRow(fields, lastFilledField, hasGap);
+      rowNames.endRow(fields, lastFilledField, gaps);
       if (rowNames.hasSeenEnough()) {
         noteRowNames();
       }

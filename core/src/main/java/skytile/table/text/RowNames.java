@@ -19,14 +19,22 @@ final class RowNames {
 
   private static final Pattern COUNTED = Pattern.compile("[1-9][0-9]*+");
 
+  private static final Pattern AN_ID =
+      Pattern.compile(
+          "(?i).*(id|no|num|number|index|idx|seq|name|source|object|star|row|chip|ccd|detector"
+              + "|visit|exposure)|[in#]");
+
   private final CsvShape header;
   private final boolean endsWithAPosition;
+  private final boolean endsWithAMeasurement;
+  private final boolean beginsWithAnId;
   private int rows;
   private int longer;
   private int suspect;
   private boolean hasShiftedRow;
   private boolean areNames = true;
   private String first = "";
+  private String second = "";
   private boolean isQuoted;
 
   RowNames(CsvShape header, boolean isFirstPiece) {
@@ -34,6 +42,9 @@ final class RowNames {
     rows = isFirstPiece && !header.endsWithASeparator() ? 0 : ROWS;
     String last = header.columns().stream().map(Column::name).reduce("", (_, name) -> name);
     endsWithAPosition = Field.RA.isCalled(last) || Field.DEC.isCalled(last);
+    endsWithAMeasurement = Field.FLUX.isCalled(last) || Field.FLUX_ERR.isCalled(last);
+    beginsWithAnId =
+        header.columns().stream().limit(1).anyMatch(it -> AN_ID.matcher(it.name()).matches());
   }
 
   boolean hasSeenEnough() {
@@ -47,15 +58,28 @@ final class RowNames {
     isQuoted = quoted;
   }
 
+  void seeSecondCell(String cell) {
+    second = cell;
+  }
+
+  /**
+   * Whether the counted first value is the first column's own. If it were a row's name, the second
+   * would be that column's, and the last column would be empty.
+   */
+  private boolean beginsAsItsHeaderSays() {
+    return beginsWithAnId && (endsWithAMeasurement || second.contains("."));
+  }
+
   /**
    * @param filled the number of fields up to the last that is not blank
-   * @param hasGap whether spaces separate the fields, and one of them separates none
+   * @param gaps if spaces separate the fields, how many of them separate none
    */
-  void endRow(int fields, int filled, boolean hasGap) {
+  void endRow(int fields, int filled, int gaps) {
     rows++;
     boolean isCounted = COUNTED.matcher(first).matches();
-    if (fields + (hasGap && isQuoted && isCounted ? 1 : 0) > header.width()
-        && fields <= header.width() + 1) {
+    boolean mayHideAValue =
+        isCounted && (isQuoted ? gaps > 0 : gaps == 1 && !beginsAsItsHeaderSays());
+    if (fields + (mayHideAValue ? 1 : 0) > header.width() && fields <= header.width() + 1) {
       longer++;
       boolean mayBeAName = isQuoted || isCounted;
       if (filled > header.width()

@@ -34,9 +34,14 @@ record VoElement(String tag, Map<String, String> attributes, List<VoElement> chi
           text.add(element.freeText());
           open.getLast().children.add(element);
           open.add(element);
+          if (element.tag.equals("FIELD")) {
+            text.speakOf(element.attribute("name"));
+          }
         }
       } else if (event == XMLStreamConstants.END_ELEMENT && !isRowOrCell(xml)) {
-        open.removeLast();
+        if (open.removeLast().tag.equals("FIELD")) {
+          text.speakOf("");
+        }
       } else if (event == XMLStreamConstants.CHARACTERS && !open.getLast().holdsRows()) {
         budget.spend(8L * xml.getTextLength());
         pieces.append(xml.getText());
@@ -57,7 +62,7 @@ record VoElement(String tag, Map<String, String> attributes, List<VoElement> chi
   private String freeText() {
     return tag.equals("FIELD")
         ? ""
-        : String.join(" ", attribute("name"), attribute("value"), attribute("unit"));
+        : attribute("name") + ": " + attribute("value") + " " + attribute("unit");
   }
 
   private static boolean isRowOrCell(XmlCursor xml) {

@@ -182,11 +182,11 @@ class DeclaredColumnsTest {
   }
 
   @Test
-  void aColumnThatAFieldIsReadFromGivesBothAndIsNotConverted() {
+  void aColumnThatAFieldIsReadFromGivesBothInOneUnit() {
     Column psfFlux = new Column("psfFlux", Column.Type.DOUBLE, false);
     Exposure read = csv("ra,dec,psfFlux [uJy],fluxErr\n1,2,0.1,4", List.of(psfFlux)).whole();
     assertThat(read.flux()).containsExactly(100);
-    assertThat(RandomColumns.valuesOf(read.extras(), 0)).isEqualTo(Map.of(0, bits(0.1)));
+    assertThat(RandomColumns.valuesOf(read.extras(), 0)).isEqualTo(Map.of(0, bits(100.0)));
   }
 
   @ParameterizedTest

@@ -250,7 +250,7 @@ class DefaultsTest {
   @Test
   void theSurveysUnitsCountOnlyWhereNothingElseSays() {
     Mapping survey = Mapping.NONE.with(SurveyUnits.parse("flux=uJy mjd=UTC"));
-    String file = "# ADU, TT\nra,dec,%s,fluxErr,%s\n1.5,0.5,3,4,61409\n";
+    String file = "# sky in ADU, written 03:15 TT\nra,dec,%s,fluxErr,%s\n1.5,0.5,3,4,61409\n";
     assertThat(read(file.formatted("flux", "mjd").getBytes(UTF_8), survey))
         .containsExactly(1.5, 0.5, 3000.0, 4000.0, 61409 + 37 / 86_400.0);
     assertThat(read(file.formatted("flux[nJy]", "mjd_tai").getBytes(UTF_8), survey))

@@ -33,6 +33,20 @@ class RowNamesTest {
   }
 
   @Test
+  void rowNamesShowBetweenSpacesWithoutQuotesToo() {
+    for (String text :
+        List.of(
+            "ra dec flux fluxErr note\n1 10.5 2.5 3 4 \n2 11.5 2.5 3 4 \n",
+            "ra dec flux fluxErr\n1 10.5 2.5 3 \n2 11.5 2.5 3 \n",
+            "ra dec note flux fluxErr\n1 10.5 2.5  3 4\n2 11.5 2.5  3 4\n",
+            "chip ra dec flux fluxErr note\n1 7 10.5 2.5 3 4 \n2 7 11.5 2.5 3 4 \n")) {
+      assertThatThrownBy(() -> csv(text), "%s", text).hasMessageContaining("row.names=FALSE");
+    }
+    assertThat(csv("id ra dec flux fluxErr snr\n1 1.5 2 3 4 5 \n2 2.5 2 3 4 5 \n").whole().ra())
+        .containsExactly(1.5, 2.5);
+  }
+
+  @Test
   void rowsMayEndWithASeparatorWhereTheirFirstValuesAreNoRowNames() {
     for (String text :
         List.of(

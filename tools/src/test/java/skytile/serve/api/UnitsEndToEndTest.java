@@ -9,6 +9,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.cli.Main;
 import skytile.client.Client;
+import skytile.exposure.ContentHash;
 import skytile.node.TestCluster;
 import skytile.serve.http.RawClient;
 import skytile.serve.http.RawClient.Answer;
@@ -106,6 +108,65 @@ class UnitsEndToEndTest {
     assertThat(run(0, "ingest", first, file(id + 1, BARE))).contains("skipped 1 already saved");
     assertThat(put(0, id + 1, "", OF_3_NJY).status()).isEqualTo(200);
     assertThat(run(1, "ingest", file(id, BARE.replace(",3,", ",4,")))).contains("409");
+  }
+
+  @Test
+  void aManifestsTimeHasTheSurveysScaleUnlessItsTableShowsThatItIsTai() throws Exception {
+    run(0, "units", "mjd=UTC");
+    double leap = 37 / 86_400.0;
+    for (int kind = 0; kind < 3; kind++, id++) {
+      long utc = 61409 + id;
+      String table = kind == 0 ? BARE : "ra,dec,flux,fluxErr,mjd\n150.5,2.5,3,1," + utc + "\n";
+      run(0, "ingest", manifest(table, kind == 2 ? utc + leap : utc));
+      assertThat(savedTime()).isEqualTo(utc + leap);
+    }
+  }
+
+  @Test
+  void whatRelease5SavedUnconvertedIsStillARepeat() throws Exception {
+    run(0, "columns", "add", "templateFlux:float");
+    run(0, "units", "mjd=UTC");
+    String table = "ra,dec,flux[nJy],fluxErr,templateFlux%s\n150.5,2.5,3,1,7\n";
+    String stated = table.formatted("[uJy]");
+    // It took the manifest's time for TAI, and the column's numbers as they were.
+    assertThat(put(0, id, "", table.formatted("")).status()).isEqualTo(201);
+    assertThat(put(1, id, "", stated).status()).isEqualTo(200);
+    assertThat(run(0, "ingest", manifest(stated, 61409 + id))).contains("skipped 1 already");
+    assertThat(savedTime()).isEqualTo(61409 + id);
+    run(0, "camera", "--chips", "0");
+    assertThat(put(2, id, "/chips/0", stated).status()).isEqualTo(200);
+    id++;
+    Answer first = put(0, id, "/chips/0", stated);
+    assertThat(first.status()).as(first.text()).isEqualTo(201);
+    assertThat(put(1, id, "", table.formatted("").replace(",7", ",7000")).status()).isEqualTo(200);
+  }
+
+  @Test
+  void theTableOfSimulateIsNotConvertedAgain() throws IOException {
+    StringWriter table = new StringWriter();
+    Main.commandLine()
+        .setOut(new PrintWriter(table))
+        .execute("simulate", "--exposures", "1", "--detections", "20");
+    assertThat(put(0, id, "", table.toString()).status()).isEqualTo(201);
+    run(0, "units", "flux=uJy");
+    String inNjy = table.toString().replaceFirst(",flux,", ",flux[nJy],");
+    assertThat(put(0, id + 1, "", table.toString()).status()).isEqualTo(201);
+    assertThat(put(0, id + 1, "", inNjy).status()).isEqualTo(200);
+  }
+
+  private double savedTime() throws InterruptedException {
+    return client.exposuresBetween(61409 + id - 0.5, 61409 + id + 0.5).getFirst().mjd();
+  }
+
+  private String manifest(String table, double mjd) throws IOException {
+    Files.writeString(folder.resolve("t" + id + ".csv"), table);
+    String text =
+        "exposure %1$s\nmjd %2$s\nband r\n%3$s  t%1$s.csv\nend\n"
+            .formatted(
+                id,
+                mjd,
+                HexFormat.of().formatHex(ContentHash.sha256().digest(table.getBytes(UTF_8))));
+    return Files.writeString(folder.resolve("t" + id + ".done"), text).toString();
   }
 
   private static String file(long id, String table) throws IOException {

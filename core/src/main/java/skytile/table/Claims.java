@@ -1,0 +1,276 @@
+package skytile.table;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
+import org.apache.commons.lang3.Strings;
+import skytile.table.FileText.Finding;
+
+/**
+ * What text says of a position, a flux or a time itself, and not of something else. It never gives
+ * a unit: it is only held against the one that the survey or the default gives.
+ *
+ * <p>A claim is a number: a unit in degrees or nJy, or {@link #of(TimeScale)}. If the least and the
+ * greatest of a kind agree with a unit, all do, so no others are kept. For one thread.
+ */
+final class Claims {
+  private static final Set<Field> ANY = Set.of(Field.RA, Field.FLUX, Field.MJD);
+
+  /** Of words that no unit agrees with, such as ADU or B1950. */
+  private static final double UNREADABLE = Double.POSITIVE_INFINITY;
+
+  /** A zero point is often given to three decimals. */
+  private static final double TOLERANCE = 1e-3;
+
+  private static final Pattern NUMBER = Pattern.compile("(?<![\\p{L}0-9.])" + Clause.NUMBER);
+
+  private static final Pattern FLUX_UNIT =
+      Pattern.compile(
+          "(?i)(?:(?<link>(?:^|\\bin|\\bof|[(\\[:=]|units?) *+)?(?<![\\p{L}0-9.])(?<factor>"
+              + Clause.NUMBER
+              + ") *+)?(?<!\\p{L})(?<unit>(?:(?:nano|micro|milli|kilo|mega)[-_ ])?\\p{L}{0,12}"
+              + "(?:jy|jansk|mgy|magg(?:y|ies))\\p{L}*+)");
+
+  private static final Pattern ANGLE =
+      Pattern.compile(
+          "(?i)(?:\\bin |[(\\[:_]|units?:? ) *+(?:decimal"
+              + " )?(deg(?:rees?)?|arc(?:sec|min)\\p{L}*+|mas)\\b(?!/)");
+
+  /** Positions have these in small units. */
+  private static final Pattern OF_A_DISTANCE =
+      Pattern.compile("(?i)err|uncert|offset|precis|accura|resid|rms|separ|match|radius|motion");
+
+  private static final Pattern DEC = Pattern.compile("(?i)dec(?!imal)|coord|position|angles");
+  private static final Pattern MAGNITUDE_FORMULA = Pattern.compile("2\\.5[ *]*+log");
+  private static final Pattern TAI = Pattern.compile("(?i)(?<!\\p{L})tai(?!\\p{L})");
+  private static final Pattern OF_A_FLUX_SCALE = Pattern.compile("(?i)flu?x|photo");
+
+  /** Text with none of these, and no word of a doubt, makes no claim. */
+  private static final WordTree<String> CUES = new WordTree<>();
+
+  static {
+    Stream.of("*flux*", "ra", "dec", "mjd*", "tai", "*jy", "*jansk*", "coord*", "position*")
+        .forEach(cue -> CUES.put(cue, cue));
+  }
+
+  private record Claim(double value, Finding finding) {}
+
+  private final Map<Doubt, Claim> least = new EnumMap<>(Doubt.class);
+  private final Map<Doubt, Claim> greatest = new EnumMap<>(Doubt.class);
+
+  /** Words beside a column's name that are not known to be plain. */
+  private final Map<Doubt, Finding> unclear = new EnumMap<>(Doubt.class);
+
+  static double of(TimeScale scale) {
+    return 1 + scale.ordinal();
+  }
+
+  static boolean hasACue(String text) {
+    for (int at = 0; at < text.length(); at++) {
+      if (CUES.find(text, at, (_, _, _, _) -> {}) > at) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * A clause that names nothing, as "in uJy", speaks of what the last one did.
+   *
+   * @param isADescription whether the text is a column's own, and so all about that column
+   */
+  void add(String text, boolean isADescription) {
+    Set<Field> last = ANY;
+    for (String words : (Iterable<String>) Clause.BETWEEN.splitAsStream(text)::iterator) {
+      Clause clause = new Clause(words);
+      Set<Field> named = clause.subjects();
+      Reading reading = new Reading(words, !named.isEmpty() || isADescription);
+      boolean isBare = named.isEmpty() && Clause.isFiller(reading.rest.toString());
+      last = isADescription ? ANY : isBare ? last : named;
+      reading.noteAbout(last);
+      String unknown = named.isEmpty() ? "" : clause.unclearWord();
+      for (Field quantity : named) {
+        if (clause.isArithmetic()) {
+          note(Doubt.ofUnit(quantity), new Claim(UNREADABLE, finding(words.strip(), words)));
+        } else if (!unknown.isEmpty()) {
+          unclear.putIfAbsent(Doubt.ofUnit(quantity), finding(unknown, words));
+        }
+      }
+    }
+  }
+
+  void addAll(Claims other) {
+    addUnits(other);
+    other.unclear.forEach(unclear::putIfAbsent);
+  }
+
+  /** For a title or a note on one row, which need not be plain. */
+  void addUnits(Claims other) {
+    other.least.forEach(this::note);
+    other.greatest.forEach(this::note);
+  }
+
+  boolean isEmpty() {
+    return least.isEmpty() && unclear.isEmpty();
+  }
+
+  /** A claim of this kind that is not of the given unit. */
+  Optional<Finding> against(Doubt doubt, double unit) {
+    return Stream.of(least.get(doubt), greatest.get(doubt))
+        .filter(claim -> claim != null && Math.abs(claim.value / unit - 1) > TOLERANCE)
+        .map(Claim::finding)
+        .findFirst();
+  }
+
+  Optional<Finding> unclear(Doubt doubt) {
+    return Optional.ofNullable(unclear.get(doubt));
+  }
+
+  private void note(Doubt doubt, Claim claim) {
+    least.merge(doubt, claim, (old, next) -> next.value < old.value ? next : old);
+    greatest.merge(doubt, claim, (old, next) -> next.value > old.value ? next : old);
+  }
+
+  private static Finding finding(String word, String clause) {
+    return new Finding(Row.shortened(word), Row.shortened(StringUtils.normalizeSpace(clause)));
+  }
+
+  /** The units in one clause, whatever they are of. */
+  private final class Reading {
+    private final String text;
+    private final List<Map.Entry<Doubt, Claim>> units = new ArrayList<>();
+
+    /** The clause, with blanks in their places. */
+    private final StringBuilder rest;
+
+    Reading(String text, boolean hasASubject) {
+      this.text = text;
+      rest = new StringBuilder(text);
+      for (Matcher unit = FLUX_UNIT.matcher(text); unit.find(); ) {
+        // In "flux > 5 uJy" the unit is only that number's.
+        if (unit.group("factor") == null || unit.group("link") != null) {
+          take(Doubt.FLUX_UNIT, nanojanskys(unit), unit.start(), unit.end());
+        }
+      }
+      for (Matcher scale = TAI.matcher(text); scale.find(); ) {
+        take(Doubt.TIME, of(TimeScale.TAI), scale.start(), scale.end());
+      }
+      Matcher formula = MAGNITUDE_FORMULA.matcher(text);
+      if (formula.find()) {
+        readZeroPoints(formula.start(), formula.end());
+      }
+      if (hasASubject && !OF_A_DISTANCE.matcher(text).find()) {
+        readAngles();
+      }
+      FileText.findWords(text, (doubt, _, from, to) -> readWord(doubt, from, to));
+    }
+
+    private void readAngles() {
+      for (Matcher unit = ANGLE.matcher(text); unit.find(); ) {
+        double degrees =
+            Objects.requireNonNullElse(Units.scale(Field.RA, unit.group(1)), UNREADABLE);
+        // A dec is in degrees beside an ra in hours too.
+        if (degrees != 1 || !DEC.matcher(text).find()) {
+          take(Doubt.ANGLE, degrees, unit.start(1), unit.end(1));
+        }
+      }
+    }
+
+    private void readWord(Doubt doubt, int from, int to) {
+      String word = text.substring(from, to).toLowerCase(Locale.ROOT);
+      switch (doubt) {
+        case HOURS -> take(doubt, Objects.requireNonNull(Units.scale(Field.RA, "h")), from, to);
+        case RADIANS -> take(doubt, Math.toDegrees(1), from, to);
+        case TIME -> {
+          boolean isUtc = word.matches("ut|gmt|universal.time");
+          TimeScale scale = TimeScale.named(isUtc ? "UTC" : word);
+          take(doubt, scale == null ? UNREADABLE : of(scale), from, to);
+        }
+        case ZERO_POINT -> readZeroPoints(from, to);
+        case EQUINOX -> {
+          if (!FileText.hasOnlyTheUsualNumber(doubt, text)) {
+            note(doubt, claim(UNREADABLE, from, to));
+          }
+        }
+        case FACTOR -> readFactor(word, from, to);
+        case FRAME, MAGNITUDES, FLUX_UNIT -> {
+          // Units are read apart, and some phrases only lead up to one.
+          boolean isAUnit = FLUX_UNIT.matcher(word).matches();
+          boolean leadsToOne =
+              word.matches("the.units|flux.in.1.*") && FLUX_UNIT.matcher(text).find();
+          if (!isAUnit && !leadsToOne) {
+            take(doubt, UNREADABLE, from, to);
+          }
+        }
+        default -> {}
+      }
+    }
+
+    /** A zero point is about fluxes wherever it stands. Its error or its count is none. */
+    private void readZeroPoints(int from, int to) {
+      boolean isAFlux = Strings.CI.startsWith(text.substring(from), "flux");
+      NUMBER
+          .matcher(text)
+          .results()
+          .map(MatchResult::group)
+          .mapToDouble(Conversion::number)
+          .map(number -> isAFlux ? 2.5 * Math.log10(number) : number)
+          .filter(magnitude -> magnitude > 8 && magnitude < 40)
+          .forEach(it -> note(Doubt.ZERO_POINT, claim(Units.ofZeroPoint(it), from, to)));
+    }
+
+    private void readFactor(String word, int from, int to) {
+      if (FileText.hasOnlyTheUsualNumber(Doubt.FACTOR, rest.toString())) {
+        return;
+      } else if (OF_A_FLUX_SCALE.matcher(word).lookingAt()) {
+        note(Doubt.FACTOR, claim(UNREADABLE, from, to));
+        return;
+      }
+      take(Doubt.FACTOR, UNREADABLE, from, to);
+      NUMBER.matcher(text).results().forEach(number -> blank(number.start(), number.end()));
+    }
+
+    private void take(Doubt doubt, double value, int from, int to) {
+      units.add(Map.entry(doubt, claim(value, from, to)));
+      blank(from, to);
+    }
+
+    private void blank(int from, int to) {
+      for (int at = from; at < to; at++) {
+        rest.setCharAt(at, ' ');
+      }
+    }
+
+    private Claim claim(double value, int from, int to) {
+      return new Claim(value, finding(text.substring(from, to).strip(), text));
+    }
+
+    void noteAbout(Set<Field> quantities) {
+      units.stream()
+          .filter(unit -> quantities.contains(unit.getKey().quantity))
+          .forEach(unit -> note(unit.getKey(), unit.getValue()));
+    }
+  }
+
+  private static double nanojanskys(Matcher unit) {
+    String factor = Objects.requireNonNullElse(unit.group("factor"), "1");
+    double times = Conversion.number(factor.replaceFirst("10(\\^|\\*\\*)", "1e"));
+    boolean isLarge = Strings.CI.startsWithAny(unit.group("unit"), "kilo", "mega");
+    return NameDeclarations.of(Field.FLUX, unit.group("unit")).stream()
+        .map(it -> Units.scale(Field.FLUX, it.value()))
+        .filter(scale -> scale != null && !isLarge && times > 0)
+        .findFirst()
+        .map(scale -> scale * times)
+        .orElse(UNREADABLE);
+  }
+}
