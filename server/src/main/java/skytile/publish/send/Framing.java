@@ -1,5 +1,6 @@
 package skytile.publish.send;
 
+import java.util.function.Supplier;
 import skytile.world.BadInput;
 
 /**
@@ -7,10 +8,13 @@ import skytile.world.BadInput;
  * the stripes in turn, from stripe 0, and every stripe gets progress marks of its own.
  *
  * @param hasCheckpoints whether progress also comes before an exposure's alerts, and at the end
- * @param digestEnding follows the digest in each mark
+ * @param digestEnding gives what follows the digest, anew for each mark
  */
-public record Framing(boolean hasCheckpoints, int stripe, int stripes, String digestEnding) {
+public record Framing(
+    boolean hasCheckpoints, int stripe, int stripes, Supplier<String> digestEnding) {
   public static final int MAX_STRIPES = 32;
+
+  private static final Supplier<String> NO_ENDING = () -> "";
 
   public Framing {
     BadInput.require(
@@ -19,10 +23,10 @@ public record Framing(boolean hasCheckpoints, int stripe, int stripes, String di
   }
 
   public Framing(boolean hasCheckpoints, int stripe, int stripes) {
-    this(hasCheckpoints, stripe, stripes, "");
+    this(hasCheckpoints, stripe, stripes, NO_ENDING);
   }
 
-  public Framing endingDigests(String ending) {
+  public Framing endingDigests(Supplier<String> ending) {
     return new Framing(hasCheckpoints, stripe, stripes, ending);
   }
 

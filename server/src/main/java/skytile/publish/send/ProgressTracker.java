@@ -1,6 +1,7 @@
 package skytile.publish.send;
 
 import java.util.List;
+import java.util.function.Supplier;
 import skytile.alert.AlertSchema;
 import skytile.alert.Recipe;
 import skytile.exposure.DecidedExposure;
@@ -11,14 +12,14 @@ import skytile.publish.range.StreamRange;
 /** Knows what one stream's next {@link ProgressMark} says. */
 final class ProgressTracker {
   private final StreamRange range;
-  private final String digestEnding;
+  private final Supplier<String> digestEnding;
   private List<DecidedExposure> ahead = List.of();
   private int next;
   private long completeThrough;
   private ResumeDigest digest;
   private Recipe recipe;
 
-  ProgressTracker(StreamRange range, String digestEnding) {
+  ProgressTracker(StreamRange range, Supplier<String> digestEnding) {
     this.range = range;
     this.digestEnding = digestEnding;
     recipe = range.recipe();
@@ -64,6 +65,6 @@ final class ProgressTracker {
   }
 
   ProgressMark mark(boolean isLast) {
-    return new ProgressMark(completeThrough, digest + digestEnding, isLast);
+    return new ProgressMark(completeThrough, digest + digestEnding.get(), isLast);
   }
 }

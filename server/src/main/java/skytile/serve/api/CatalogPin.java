@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import skytile.catalog.CatalogLabel;
 import skytile.serve.http.HttpError;
@@ -42,9 +44,11 @@ record CatalogPin(String names, String tables) {
    * What the digests of a stream that reads these catalogues end with. It is a 409 if the digest
    * that the stream resumes with was given for other tables of the same names.
    *
-   * @param isUnderstood whether all nodes take a digest that has a pin
+   * @param isUnderstood whether all nodes take a digest that has a pin. A stream may outlast an
+   *     upgrade
    */
-  static String ending(List<CatalogLabel> read, Optional<String> resumed, boolean isUnderstood) {
+  static Supplier<String> ending(
+      List<CatalogLabel> read, Optional<String> resumed, BooleanSupplier isUnderstood) {
     CatalogPin now = of(read);
     Optional<CatalogPin> before = resumed.flatMap(CatalogPin::in);
     if (before.filter(it -> it.names.equals(now.names) && !it.equals(now)).isPresent()) {
@@ -55,9 +59,11 @@ record CatalogPin(String names, String tables) {
               .formatted(
                   read.stream().map(CatalogLabel::name).collect(Collectors.joining(" or "))));
     }
-    return read.isEmpty() || !(isUnderstood || before.isPresent())
-        ? ""
-        : "." + now.names + now.tables;
+    if (read.isEmpty()) {
+      return () -> "";
+    }
+    String pin = "." + now.names + now.tables;
+    return () -> before.isPresent() || isUnderstood.getAsBoolean() ? pin : "";
   }
 
   private static Optional<CatalogPin> in(String digest) {

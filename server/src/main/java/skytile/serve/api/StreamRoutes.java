@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -116,7 +117,8 @@ public final class StreamRoutes {
     }
   }
 
-  private record Opened(OpenStream stream, Optional<Matching> matching, String digestEnding) {}
+  private record Opened(
+      OpenStream stream, Optional<Matching> matching, Supplier<String> digestEnding) {}
 
   private Response stream(Call call, boolean hasBody) {
     Query query = call.query();
@@ -141,9 +143,11 @@ public final class StreamRoutes {
               matches,
               filter -> {
                 List<CatalogLabel> read = filter.map(Filter::catalogs).orElse(List.of());
-                String pin =
+                Supplier<String> pin =
                     CatalogPin.ending(
-                        read, query.text("digest"), ledger.surveyHas(FeatureLevel.CORRECTIONS));
+                        read,
+                        query.text("digest"),
+                        () -> ledger.surveyHas(FeatureLevel.CORRECTIONS));
                 read.forEach(shelf::requirePresent);
                 Optional<Matching> matching =
                     Optional.of(filter).filter(_ -> matches).map(Matching::new);

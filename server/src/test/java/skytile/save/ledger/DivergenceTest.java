@@ -11,6 +11,7 @@ import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Rider;
+import skytile.world.KnownBug;
 
 class DivergenceTest {
   private static final List<String> NAMES = List.of("a", "b", "c", "d");
@@ -34,6 +35,21 @@ class DivergenceTest {
         assertThat(acrossAFork.declarations()).isEmpty();
       }
     }
+  }
+
+  @Test
+  @KnownBug(value = "sound-backup-refused-after-topics-are-remade", fails = "what it lacks")
+  void norOfAPastThatAForkKeptAndItHasSinceForgotten() {
+    SurveyDeclarations early = plus(SurveyDeclarations.NONE, "a", Optional.of(LONG));
+    SurveyDeclarations late = early;
+    for (int renewal = 0; renewal < 10; renewal++) {
+      late = plus(late, "a", Optional.of(renewal + LONG));
+    }
+    Timelines restored = Timelines.founded(1, 0).forked(2, SurveyTimeline.Cause.RESTORE, 0, 1);
+
+    assertThat(new Divergence(in(1, early), in(restored, late)).declarations().size())
+        .as("what it lacks")
+        .isZero();
   }
 
   @Test
@@ -117,13 +133,17 @@ class DivergenceTest {
   }
 
   private static Outlook in(long timeline, SurveyDeclarations all) {
+    return in(Timelines.founded(timeline, 0), all);
+  }
+
+  private static Outlook in(Timelines timelines, SurveyDeclarations all) {
     return new Outlook(
         0,
         Outlook.EARLIER.edition(),
         List.of(),
         List.of(),
         List.of(),
-        Optional.of(Timelines.founded(timeline, 0)),
+        Optional.of(timelines),
         all.changes(),
         List.of(),
         Outlook.WHOLE);
