@@ -6,4 +6,8 @@
 
 **Fix.** The registry's `latest` is [a form for readers](../readers-schema.md), with its own id. No written schema changes.
 
+**Still open** for the schema in a stream's header, as a later test of Avro files on disk showed. The header would have to define `Band` again, which changes its canonical form.
+The Java client and the tools of 5.0 know a stream by the hash of that form, and would stop with "the alerts have a later schema". A fastavro reader that holds a header of 5.0 would fail on new alerts, and that direction is promised.
+Aliases and properties leave the hash alone, but fastavro's `match_schemas` looks at neither when the reader has only a name. A test that is expected to fail shows it: `test_fastavro_reads_every_alert_with_the_schema_of_the_newest_stream`.
+
 **Tests.** `ReadersSchemaTest` in Java, and `test_fastavro_reads_every_alert_with_the_latest_schema_and_with_each_earlier_one`.

@@ -201,6 +201,22 @@ def test_fastavro_reads_every_alert_with_the_latest_schema_and_with_each_earlier
             assert [[it["band"] for it in alert["history"]] for alert in alerts] == due
 
 
+@pytest.mark.xfail(
+    raises=fastavro.read.SchemaResolutionError,
+    strict=True,
+    reason="latest-schema-cannot-read-old-alerts",
+)
+def test_fastavro_reads_every_alert_with_the_schema_of_the_newest_stream(survey):
+    def stream(exposure):
+        url = f"{survey.cluster.urls[0]}/v1/alerts?from={exposure}&until={exposure}"
+        return io.BytesIO(requests.get(url).content)
+
+    newest = fastavro.reader(stream(LAST)).writer_schema
+    for exposure in range(1, LAST + 1):
+        due = [alert["alertId"] for alert in fastavro.reader(stream(exposure))]
+        assert [alert["alertId"] for alert in fastavro.reader(stream(exposure), newest)] == due
+
+
 @pytest.mark.parametrize("topic", ["alerts", "real"])
 def test_kafkas_stock_clients_get_them_and_a_topic_waits_alone_for_its_column(survey, topic):
     assert survey.served == {"alerts", "notices"}
