@@ -24,7 +24,7 @@ Each remark stood above bare columns of an exposure, with values that settle not
 | 103 harmless remarks of release 4, refused under the default | 21 | 12 |
 | the same, refused under the survey's statement | 0 | 0 |
 | 113 doubtful remarks, passed over under the default | 0 | 0 |
-| the same, passed over under the survey's statement | 17 | 10 |
+| the same, passed over under the survey's statement | 17 | 9 |
 | 40 new evasive remarks, passed over under the default | at least 2 | 0 |
 
 The first vocabulary was written with the harmless remarks in view, and the evasive ones by the same hand, so all these figures flatter it. Five of the 12 are not English. Each such refusal names the word, and one `skytile units` ends them all.
@@ -37,6 +37,8 @@ The first vocabulary was written with the harmless remarks in view, and the evas
 | Refuse every remark that names a column, but for titles and lists | No. Nearly all of the harmless remarks name one, as do the ordinary ones in `UnitLinesTest` |
 | Hold unknown words against the statement too | No. They contradict nothing, and the statement must end some doubt |
 | The reverse rule for watchlists too | No. [That was tried](bugs/unit-in-free-prose-passed-over.md), and refused most lists as people keep them. A watchlist is not saved for good |
+
+A second set of 84 headers and remarks was then tried. Under the default, 3 of its 17 ordinary ones were refused, and one evasive one passed: `FLUX SQUARE`, since a word with a capital counts as a name. Under the statement, 5 of 53 contradictions passed. Those were then mended, but for `FLUX SQUARE`. The statement still refuses the sound `flux in nJy, converted from ADU with zp 25`.
 
 **Wrong guesses.** `added` and `second` looked plain, until `100 added to flux` and `flux per second`. Descriptions were first to be scanned with all other text, but then another column's `flux in ADU` contradicts the survey.
 

@@ -52,6 +52,8 @@ final class Claims {
 
   private static final Pattern DEC = Pattern.compile("(?i)dec(?!imal)|coord|position|angles");
   private static final Pattern MAGNITUDE_FORMULA = Pattern.compile("2\\.5[ *]*+log");
+  private static final Pattern FORMER_UNIT =
+      Pattern.compile("(?i)(?<!be |not |yet )\\b(?:converted|calibrated) from [^\\s)]++");
   private static final Pattern TAI = Pattern.compile("(?i)(?<!\\p{L})tai(?!\\p{L})");
   private static final Pattern OF_A_FLUX_SCALE = Pattern.compile("(?i)flu?x|photo");
 
@@ -72,7 +74,12 @@ final class Claims {
   private final Map<Doubt, Finding> unclear = new EnumMap<>(Doubt.class);
 
   static double of(TimeScale scale) {
-    return 1 + scale.ordinal();
+    return switch (scale) {
+      case TAI -> 1;
+      case UTC -> 2;
+      case TT -> 3;
+      case GPS -> 4;
+    };
   }
 
   static boolean hasACue(String text) {
@@ -94,7 +101,9 @@ final class Claims {
     for (String words : (Iterable<String>) Clause.BETWEEN.splitAsStream(text)::iterator) {
       Clause clause = new Clause(words);
       Set<Field> named = clause.subjects();
-      Reading reading = new Reading(words, !named.isEmpty() || isADescription);
+      Reading reading =
+          new Reading(
+              FORMER_UNIT.matcher(words).replaceAll(""), !named.isEmpty() || isADescription);
       boolean isBare = named.isEmpty() && Clause.isFiller(reading.rest.toString());
       last = isADescription ? ANY : isBare ? last : named;
       reading.noteAbout(last);

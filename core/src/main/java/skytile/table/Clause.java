@@ -48,7 +48,7 @@ final class Clause {
   private static final Pattern FILLER =
       Pattern.compile(
           "in|en|einheit|on|is|are|all|the|a|of|as|not|given|values?|everything|data|units?|system|frame|scale"
-              + "|time|sys|ab|notes?|nb|comments?|history|about|description|doc|meta|keywords|[=/]");
+              + "|errors?|epoch|time|sys|ab|notes?|nb|comments?|history|about|description|doc|meta|keywords|[=/]");
 
   /** As in a FITS card, where the key says what the rest is about. */
   private static final Pattern PARAMETER =
@@ -56,21 +56,28 @@ final class Clause {
           "[^\\p{L}]*+(?:(?:HIERARCH|meta)(?: [\\w-]++){0,6}? )?([\\w-]++)(?: value)?"
               + " *+[=:] *+'?[-+]?[0-9]");
 
-  /** Paths, options, identifiers, and the keys above a value in YAML. */
+  /** Paths, options, identifiers, a program's name, and the keys above a value in YAML. */
   private static final Pattern OF_A_PROGRAM =
       Pattern.compile(
-          "(?i)^meta(?:(?!flux|mjd| ra|"
-              + " dec)[^:]){0,200}:|(?<!\\S)(?:--\\w++|/\\w++/\\S*+|[\\w/-]++\\.[a-z]\\S*+|(?!flux|ra_|dec_|mjd)[a-z0-9]++_\\w++)(?:"
-              + " [-+]?[0-9][0-9.]*+)?");
+          "(?i)^meta(?:(?!flux|mjd| ra| dec)[^:]){0,200}:"
+              + "|\\b(?:written|made|produced|generated|created|extracted) by [a-z]\\S*+"
+              + "|(?<!\\S)(?:--\\w++|/\\w++/\\S*+|[\\w/-]++\\.[a-z]\\S*+"
+              + "|(?!flux|ra_|dec_|mjd)[a-z0-9]++_\\w++)(?: [-+]?[0-9][0-9.]*+)?");
+
+  /** A FITS card that holds one word, such as CTYPE1 = 'RA---TAN'. */
+  private static final Pattern SETTING = Pattern.compile("[A-Z0-9_-]{1,8} *+= *+'[^' ]*+ *+'");
 
   private static final String NAME = "\\b(?:(?:psf?)?flux(?:es|_?err)?|ra|dec|mjd)\\b";
 
   private static final Pattern ARITHMETIC =
       Pattern.compile(
-          "(?i)NAME *+(?:[*/^×]{1,2}=?|x|times|plus|minus|over) *+\\(?(?!1(?![0-9.e]))[0-9]"
-                  .replace("NAME", NAME)
+          "(?i)"
+              + NAME
+              + "(?: values?| column)?[ (]*+(?:[*/^×]{1,2}=?|x|times|plus|minus|over)"
+              + "[ (]*+(?!1(?![0-9.e]))[0-9]"
               + "|[0-9] *+(?:[*×]|x |times) *+"
               + NAME
+              + "|\\b(?:ten|hundred|thousand|million) times"
               + "|\\bmjd *+[-+] *+[0-9]{1,7}(?![-0-9])"
               + "|^\\W*+(?:log|ln|sqrt|asinh)[0-9]*+[ (]++"
               + NAME);
@@ -97,10 +104,8 @@ final class Clause {
     }
     Set<Field> named = EnumSet.noneOf(Field.class);
     for (int at = 0; at < words.size(); at++) {
-      String word = words.get(at);
-      if (isOfAnotherThing(at)) {
-        continue;
-      } else if (OF_FLUX.matcher(word).matches()) {
+      String word = isOfAnotherThing(at) ? "" : words.get(at);
+      if (OF_FLUX.matcher(word).matches()) {
         named.add(Field.FLUX);
       } else if (OF_PLACE.matcher(word).matches()) {
         named.add(Field.RA);
@@ -143,8 +148,14 @@ final class Clause {
 
   private String firstUnclearWord() {
     long columns = words.stream().filter(COLUMN.asMatchPredicate()).distinct().count();
-    boolean isAList = columns > 2 && words.stream().noneMatch(PlainWords::bringsAUnit);
-    boolean isAValue = PARAMETER.matcher(text).lookingAt() && !subjects().contains(Field.FLUX);
+    boolean isAList =
+        columns > 2
+            && words.stream()
+                .dropWhile(COLUMN.asMatchPredicate().negate())
+                .noneMatch(PlainWords::bringsAUnit);
+    boolean isAValue =
+        (PARAMETER.matcher(text).lookingAt() || SETTING.matcher(text).lookingAt())
+            && !FLUX.matcher(word(0)).matches();
     for (int at = 0; at < words.size() && columns > 0 && !isAList && !isAValue; at++) {
       if (!isPlain(at)) {
         return tokens.get(at);

@@ -15,7 +15,7 @@ final class PlainWords {
       setOf(
           """
           chip chips ccd detector night field visit exposure exposures run version release column
-          col row line tile sector epoch mjd ra dec on for below above between and to until since
+          col table row line tile sector epoch mjd ra dec on for below above between and to until since
           than < > + = range jan feb mar apr may jun jul aug sep oct nov\
           """);
 

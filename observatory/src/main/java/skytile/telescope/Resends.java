@@ -1,6 +1,7 @@
 package skytile.telescope;
 
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -136,7 +137,10 @@ record Resends(Staged staged, Numbering plan, Destination to) {
     // Other senders may have had the rest, so only the cluster can hold these against the receipt.
     group.limits = Limits.AS_TODAY;
     group.isAPart = group.comesByChip() && saved.receipt().isPresent();
-    for (SurveyUnits units : group.isAPart ? stated : List.<SurveyUnits>of()) {
+    // Only a log of release 5.0 names no units for chips.
+    List<SurveyUnits> likely =
+        stated.stream().sorted(Comparator.comparing(it -> !it.isOfRelease50())).toList();
+    for (SurveyUnits units : group.isAPart ? likely : List.<SurveyUnits>of()) {
       if (saved.units().stream().allMatch(units.toString()::equals)
           && staged.readUnder(group, units)
           && saved.isAt(staged.exposure(group, step.id()).mjd())) {

@@ -85,6 +85,7 @@ class SurveyUnitsTest {
           fluxScale | 1     | 1000
           flux_zp   | 31.4  | 23.9
           equinox   | J2000 | 1950
+          epoch     | J2000 | B1950
           frame     | fk5   | galactic
           ra_unit   | deg   | hourangle
           timescale | tai   | utc
@@ -114,6 +115,14 @@ class SurveyUnitsTest {
   }
 
   @Test
+  void anImagesKeywordsRaiseNoDoubt() {
+    String cards =
+        "CTYPE1  = 'RA---TAN' / TAN (gnomonic) projection|CRVAL1  = 150.1 / RA at the tangent point"
+            + "|PHOTTYPE= 'PSF     ' / how each flux was obtained|FLUXLIM = 250 / faintest flux";
+    assertThat(read(latin(primary(cards) + table("")), Mapping.NONE)).contains(3.0);
+  }
+
+  @Test
   void textAboutSomethingElseIsWhatTheSurveysStatementIsFor() {
     for (String remark :
         List.of(
@@ -122,6 +131,7 @@ class SurveyUnitsTest {
             "flux in nJy, sky flux in ADU",
             "flux in nJy and sky in ADU",
             "flux > 5 uJy",
+            "flux in nJy (converted from ADU)",
             "written 2027-01-05 03:15 UTC",
             "took 2 hours")) {
       refused("# " + remark + "\n" + BARE, Mapping.NONE, "skytile units");
@@ -131,7 +141,13 @@ class SurveyUnitsTest {
 
   @Test
   void noRefusalAdvisesAStatementThatWouldBeContradicted() {
-    for (String remark : List.of("flux in uJy", "in uJy", "flux * 1000", "RA and Dec in arcsec")) {
+    for (String remark :
+        List.of(
+            "flux in uJy",
+            "errors in uJy",
+            "flux * 1000",
+            "flux values (x1000)",
+            "RA and Dec in arcsec")) {
       for (Mapping mapping : List.of(Mapping.NONE, survey(USUAL))) {
         assertThatThrownBy(() -> read("# " + remark + "\n" + BARE, mapping), "%s", remark)
             .hasMessageContaining("--unit")
