@@ -131,8 +131,9 @@ class UnitsEndToEndTest {
     // It took the manifest's time for TAI, and the column's numbers as they were.
     assertThat(put(0, id, "", table.formatted("")).status()).isEqualTo(201);
     assertThat(put(1, id, "", stated).status()).isEqualTo(200);
-    assertThat(run(0, "ingest", manifest(stated, 61409 + id))).contains("skipped 1 already");
-    assertThat(savedTime()).isEqualTo(61409 + id);
+    assertThat(run(0, "ingest", manifest(stated, 61409 + (double) id)))
+        .contains("skipped 1 already");
+    assertThat(savedTime()).isEqualTo(61409 + (double) id);
     run(0, "camera", "--chips", "0");
     assertThat(put(2, id, "/chips/0", stated).status()).isEqualTo(200);
     id++;
