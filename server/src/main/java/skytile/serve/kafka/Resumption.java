@@ -30,7 +30,7 @@ final class Resumption {
   /** Of an offset past the end, which the survey never gave out. */
   static long ofRefused(PartitionOffsets offsets, int partition, long offset) {
     if (StandIns.include(offset)) {
-      return StandIns.endFor(offset, offsets, partition);
+      return offsets.endAfter(partition, StandIns.exposureOf(offset));
     }
     long meant = RoundedOffsets.lowestMeant(offset);
     return meant <= offsets.end(partition) ? Math.max(meant, offsets.start()) : offsets.start();

@@ -1,9 +1,6 @@
 package skytile.serve.kafka;
 
-import java.util.Optional;
 import skytile.exposure.Ids;
-import skytile.publish.offsets.OffsetPlace.InExposure;
-import skytile.publish.offsets.PartitionOffsets;
 
 /**
  * Offsets that stand in for the commits of a group that a restore may have forgotten. They start it
@@ -34,22 +31,5 @@ final class StandIns {
 
   static long exposureOf(long standIn) {
     return (standIn - FIRST) >> SPARE_BITS;
-  }
-
-  /** Where the partition ended after its exposure, or earlier if several have the same time. */
-  static long endFor(long standIn, PartitionOffsets offsets, int partition) {
-    long end = offsets.start();
-    for (long low = 0, high = Long.MAX_VALUE; low < high; ) {
-      long millis = low + (high - low) / 2;
-      Optional<InExposure> place =
-          offsets.firstFrom(partition, millis).filter(it -> it.exposureId() <= exposureOf(standIn));
-      if (place.isPresent()) {
-        end = place.get().endOffset();
-        low = millis + 1;
-      } else {
-        high = millis;
-      }
-    }
-    return end;
   }
 }
