@@ -33,7 +33,7 @@ It takes a copy only from its own timeline. Where the mirror and the survey have
 
 ## A group that the copy lacks
 
-It began after the copy, or it is new, and no request tells which. Under `earliest` it may be owed everything. Under `latest` it is owed at most what came after the copy. But the coordinator never hears the policy.
+One that the copy has seen, but without a commit for a partition, [starts at the beginning](bugs/group-behind-at-the-backup-skips.md). Any other began after the copy, or it is new, and no request tells which. Under `earliest` it may be owed everything. Under `latest` it is owed at most what came after the copy. But the coordinator never hears the policy.
 
 | answer to such a group | under `earliest` | under `latest` |
 | --- | --- | --- |
@@ -53,6 +53,7 @@ A recorded fault run on three nodes, with a restore, a promotion and wrong clock
 ## What remains
 
 - A forgotten group under `latest` skips if it returns after the doubt, or assigns its partitions itself. If its connection breaks between the refusal and its question, it skips with the refusal in its log.
+- A group that began after the copy, and was then moved to before it, starts at the copy under `latest`.
 - For a moment a member's position is the stand-in. A program that stops once its position is past the end could stop there.
 - A lone voter that boots on an old copy begins no doubt, since every reboot would.
 - As on any broker, a group under `latest` skips what comes while it is stopped, in a partition for which it has never committed.

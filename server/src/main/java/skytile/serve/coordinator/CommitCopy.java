@@ -26,14 +26,19 @@ import skytile.world.Disk;
  *
  * @param timeline the survey's, when the copy was made
  * @param knownThrough a group that is missing here began after this exposure was decided
+ * @param olderGroups as in {@link GroupDoubt}: all that the survey had, with or without a commit
  */
 public record CommitCopy(
-    long timeline, long knownThrough, List<GroupCommits> groups, List<SealedCommits> sealed) {
+    long timeline,
+    long knownThrough,
+    List<Long> olderGroups,
+    List<GroupCommits> groups,
+    List<SealedCommits> sealed) {
   /** In a mirror's folder, and beside the contents of restored shards. A backup has a folder. */
   public static final String FILE = BackupContents.COMMITS_FILE;
 
   /** Stands in for a copy that was never made, as in a backup of release 5.0. */
-  public static final CommitCopy NONE = new CommitCopy(0, 0, List.of(), List.of());
+  public static final CommitCopy NONE = new CommitCopy(0, 0, List.of(), List.of(), List.of());
 
   /** Those of the group with this stored id. */
   public record GroupCommits(String id, List<Commit> commits) {
@@ -50,9 +55,11 @@ public record CommitCopy(
   static CommitCopy of(long timeline, long lastDecided, List<Entry> entries) {
     var state = new CoordinatorState();
     state.put(entries.stream().filter(it -> !GroupEntries.isKafkas(it)).toList());
-    long knownThrough = GroupDoubt.of(state, lastDecided).afterExposure();
+    GroupDoubt doubt = GroupDoubt.of(state, lastDecided);
     var sealed = entries.stream().filter(GroupEntries::isSealed).map(GroupEntries::sealedOf);
-    return new CommitCopy(timeline, knownThrough, List.of(), sealed.toList()).plus(entries);
+    return new CommitCopy(
+            timeline, doubt.afterExposure(), doubt.olderGroups(), List.of(), sealed.toList())
+        .plus(entries);
   }
 
   /** Empty if the folder has none. */
@@ -95,7 +102,8 @@ public record CommitCopy(
               .ifPresent(it -> commits.addAll(it.open(id).commits()));
           all.add(new GroupCommits(id, lowestOf(commits)));
         });
-    return new CommitCopy(timeline, knownThrough, all, List.copyOf(unopened.values()));
+    List<Long> older = GroupDoubt.withGroupsOf(entries, olderGroups);
+    return new CommitCopy(timeline, knownThrough, older, all, List.copyOf(unopened.values()));
   }
 
   private static List<Commit> lowestOf(List<Commit> commits) {
@@ -112,6 +120,7 @@ public record CommitCopy(
     return new CommitCopy(
         timeline,
         knownThrough,
+        olderGroups,
         groups.stream().filter(GroupCommits::isAnonymous).toList(),
         Stream.concat(sealed.stream(), ofLogins)
             .sorted(Comparator.comparing(SealedCommits::tag))
@@ -125,7 +134,7 @@ public record CommitCopy(
       group.commits().forEach(it -> entries.add(GroupEntries.entryOf(group.id(), it, nowMillis)));
     }
     sealed.forEach(it -> entries.add(GroupEntries.entryOf(it)));
-    entries.add(GroupDoubt.begun(Math.min(knownThrough, lastExposure)).entry());
+    entries.add(GroupDoubt.begun(Math.min(knownThrough, lastExposure), olderGroups).entry());
     return entries;
   }
 }

@@ -19,7 +19,7 @@ public final class LoggedCommits implements Supplier<Optional<CommitCopy>> {
   /** A quorum read, so it has every commit that was answered before. */
   public record GetCommits() implements Request.Query<StoredCommits> {}
 
-  /** The store's entries, less those of members, and how far the survey had then come. */
+  /** The store's entries, with only the keys of members, and how far the survey had then come. */
   public record StoredCommits(long timeline, long lastDecided, List<Entry> entries) {}
 
   private final ClusterLedger ledger;
@@ -45,8 +45,12 @@ public final class LoggedCommits implements Supplier<Optional<CommitCopy>> {
     return new StoredCommits(
         ledger.timelines().current().id(),
         ledger.lastDecided(),
-        ledger.consumers().whole().entries().stream()
-            .filter(it -> GroupEntries.isOffset(it) || !GroupEntries.isKafkas(it))
-            .toList());
+        ledger.consumers().whole().entries().stream().map(LoggedCommits::neededOf).toList());
+  }
+
+  private static Entry neededOf(Entry entry) {
+    return GroupEntries.isOffset(entry) || !GroupEntries.isKafkas(entry)
+        ? entry
+        : new Entry(entry.key(), Optional.empty());
   }
 }

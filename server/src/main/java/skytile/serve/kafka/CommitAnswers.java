@@ -137,7 +137,7 @@ record CommitAnswers(KafkaFront front, LoginsGroups groups) {
         .inheritance()
         .doubt()
         .filter(_ -> lacksOne && mayHaveMembers(group))
-        .map(it -> StandIns.after(it.afterExposure()))
+        .map(it -> StandIns.after(it.beganAfter(group)))
         .orElse(OffsetFetchResponse.INVALID_OFFSET);
   }
 

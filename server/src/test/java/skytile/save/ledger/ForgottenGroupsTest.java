@@ -24,14 +24,15 @@ class ForgottenGroupsTest {
 
     ledger.beginTimeline(GO_ON);
 
-    assertThat(GroupDoubt.in(ledger.consumers())).contains(GroupDoubt.begun(0));
+    assertThat(GroupDoubt.in(ledger.consumers())).contains(GroupDoubt.begun(0, List.of()));
     Write late = new Write(7, 1, List.of());
     ledger.consumers().apply(late);
     assertThat(ledger.consumers().hasCounted(late)).isFalse();
 
-    ledger.consumers().put(List.of(GroupDoubt.begun(0).anHourLater().entry()));
+    ledger.consumers().put(List.of(GroupDoubt.begun(0, List.of()).anHourLater().entry()));
     ledger.beginTimeline(GO_ON);
-    assertThat(GroupDoubt.in(ledger.consumers())).contains(GroupDoubt.begun(0).anHourLater());
+    assertThat(GroupDoubt.in(ledger.consumers()))
+        .contains(GroupDoubt.begun(0, List.of()).anHourLater());
   }
 
   @Test

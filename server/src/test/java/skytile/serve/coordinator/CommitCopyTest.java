@@ -91,6 +91,18 @@ class CommitCopyTest {
   }
 
   @Test
+  void everyGroupThatACopyHasSeenMayBeOwedThePastAlsoAfterTheNextRestore() {
+    CommitCopy survey = CommitCopy.of(1, 5, List.of(entry("fink/g", 0, 10))).forStrangers();
+    List<Entry> first = survey.plus(List.of(entry("/of-the-mirror", 0, 3))).toFound(7, 0);
+
+    GroupDoubt doubt = logOf(CommitCopy.of(2, 9, first).toFound(9, 0)).doubt().orElseThrow();
+
+    assertThat(List.of("fink/g", "/of-the-mirror", "/g"))
+        .map(doubt::beganAfter)
+        .containsExactly(0L, 0L, 5L);
+  }
+
+  @Test
   void aMirrorReplacesADamagedCopyAndTakesNoneOfAnotherTimeline() {
     disk.write(CommitCopy.FILE, new byte[20]);
     var upstream = new ArrayList<>(List.of(CommitCopy.of(1, 5, List.of(entry("/g", 0, 10)))));

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Ids;
 import skytile.publish.topic.TopicDefinition;
+import skytile.save.consumers.GroupDoubt;
 import skytile.serve.coordinator.CommitCopy;
 import skytile.world.Await;
 
@@ -50,8 +51,36 @@ class RestoredGroupsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "consumer"})
+  void aGroupThatWasBehindWithNoCommitAtTheCopyGetsItsBacklog(String protocol) throws Exception {
+    Map<String, Object> settings =
+        Map.of(
+            "group.id",
+            "g",
+            "group.protocol",
+            protocol,
+            "auto.offset.reset",
+            "latest",
+            "enable.auto.commit",
+            false);
+    List<Long> atTheCopy;
+    try (var consumer = fronts.consumer(settings)) {
+      consumer.subscribe(List.of("alerts"));
+      new ConsumedRecords().readToEnd(consumer);
+      expose(3);
+      atTheCopy = GroupDoubt.withGroupsOf(fronts.store().entries(), List.of());
+    }
+    restore(3, atTheCopy, 3);
+    expose(1);
+    try (var consumer = fronts.consumer(settings)) {
+      consumer.subscribe(List.of("alerts"));
+      assertHasAllFrom(new ConsumedRecords().readAtLeast(60, consumer).readToEnd(consumer), 1);
+    }
+  }
+
   @Test
-  void soDoesOneOfLibrdkafkaWithNoSettingAtAll() throws Exception {
+  void aForgottenGroupOfLibrdkafkaGetsItsDueWithNoSetting() throws Exception {
     expose(4);
     restore(2, 3);
     expose(2);
@@ -122,7 +151,11 @@ class RestoredGroupsTest {
   }
 
   private void restore(long knownThrough, int forkedAfter) {
-    var copy = new CommitCopy(0, knownThrough, List.of(), List.of());
+    restore(knownThrough, List.of(), forkedAfter);
+  }
+
+  private void restore(long knownThrough, List<Long> olderGroups, int forkedAfter) {
+    var copy = new CommitCopy(0, knownThrough, olderGroups, List.of(), List.of());
     fronts.store().found(copy.toFound(forkedAfter, 0));
     fronts.kill(0);
     survey.forkAfter(forkedAfter);

@@ -25,6 +25,10 @@ final class SharedCoordinatorStore implements CoordinatorStore {
     state.restore(new CoordinatorState.Write(epoch + 1, 0, entries));
   }
 
+  synchronized List<CoordinatorState.Entry> entries() {
+    return state.whole().entries();
+  }
+
   synchronized int writes() {
     return writes;
   }
