@@ -4,7 +4,8 @@ import java.math.BigDecimal;
 
 /** What a client that holds offsets as doubles does to the high ones that release 5.0 began. */
 public final class RoundedOffsets {
-  private static final long EXACT = 1L << 53;
+  /** A double holds every offset below it. */
+  public static final long EXACT = 1L << 53;
 
   private RoundedOffsets() {}
 

@@ -79,6 +79,7 @@ public final class RunningCoordinator implements AutoCloseable {
   private final CoordinatorLog log;
   private final GroupAdmission admission;
   private final Inheritance inheritance;
+  private final SureOffsets sureOffsets = new SureOffsets();
   private final GroupCoordinator service;
   private List<ServedTopic> told = List.of();
   private long tellings;
@@ -124,6 +125,10 @@ public final class RunningCoordinator implements AutoCloseable {
 
   public Inheritance inheritance() {
     return inheritance;
+  }
+
+  public SureOffsets sureOffsets() {
+    return sureOffsets;
   }
 
   /** Blocks until that commit may be made, or throws the client's answer. */

@@ -3,6 +3,7 @@ package skytile.serve.kafka;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -17,6 +18,7 @@ import org.apache.kafka.common.requests.OffsetCommitResponse;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import skytile.serve.coordinator.CommitCopy.Commit;
 
 /** Answers one request that stores or reads a group's committed offsets. */
 record CommitAnswers(KafkaFront front, LoginsGroups groups) {
@@ -80,7 +82,19 @@ record CommitAnswers(KafkaFront front, LoginsGroups groups) {
     answer.topics().stream()
         .flatMap(it -> it.partitions().stream())
         .forEach(it -> it.setErrorCode(GroupAnswers.toMember(it.errorCode())));
+    if (new OffsetCommitResponse(answer).errorCounts().keySet().equals(Set.of(Errors.NONE))) {
+      noteStored(request);
+    }
     return answer;
+  }
+
+  private void noteStored(OffsetCommitRequestData request) {
+    for (var topic : request.topics()) {
+      for (var it : topic.partitions()) {
+        var commit = new Commit(topic.name(), it.partitionIndex(), it.committedOffset(), "");
+        groups.coordinator().sureOffsets().note(request.groupId(), request.memberId(), commit);
+      }
+    }
   }
 
   List<OffsetFetchResponseGroup> committed(OffsetFetchRequest request) {
@@ -117,10 +131,15 @@ record CommitAnswers(KafkaFront front, LoginsGroups groups) {
     for (var topic : found.topics()) {
       for (var it : topic.partitions()) {
         long offset = it.committedOffset() < 0 ? none : it.committedOffset();
+        long sure =
+            groups
+                .coordinator()
+                .sureOffsets()
+                .of(own.groupId(), topic.name(), it.partitionIndex(), offset);
         it.setCommittedOffset(
             StandIns.include(offset)
                 ? offset
-                : Resumption.ofCommit(front, topic.name(), it.partitionIndex(), offset));
+                : Resumption.ofCommit(front, topic.name(), it.partitionIndex(), sure));
       }
     }
     return found.setGroupId(asked.groupId());

@@ -11,11 +11,10 @@ final class Resumption {
   private Resumption() {}
 
   /**
-   * What a group is told that it has committed. One that may have been rounded up is taken back. An
-   * offset in a gap means the same as the gap's end, but tools would count the gap as lag.
+   * What a group that has surely read up to an offset is told that it has committed. An offset in a
+   * gap means the same as the gap's end, but tools would count the gap as lag.
    */
-  static long ofCommit(KafkaFront front, String topic, int partition, long committed) {
-    long offset = RoundedOffsets.lowestMeant(committed);
+  static long ofCommit(KafkaFront front, String topic, int partition, long offset) {
     try {
       return front
           .find(topic, partition)

@@ -223,6 +223,29 @@ class KafkaConsumersTest {
   }
 
   @Test
+  void aJobThatReadsSixteenHighOffsetsInEachRunGetsOn() throws Exception {
+    fronts.serve(madeAt(1_800_000_000_000L, 1));
+    survey.expose(200, 20);
+    Map<String, Object> settings =
+        Map.of("group.id", "g", "auto.offset.reset", "earliest", "max.poll.records", 1);
+    Set<ByteBuffer> all = new HashSet<>();
+    for (int runs = 0; runs < 4; runs++) {
+      try (var consumer = fronts.consumer(settings)) {
+        consumer.subscribe(List.of("own"));
+        ConsumedRecords got = new ConsumedRecords();
+        Await.until(
+            "16 alerts",
+            () -> {
+              while (got.of(0).size() < 16 && got.poll(consumer) > 0) {}
+              return got.of(0).size() == 16;
+            });
+        all.addAll(got.values(0));
+      }
+    }
+    assertThat(all).containsAll(survey.values(0, 1, 1).subList(0, 49));
+  }
+
+  @Test
   @KnownBug(value = "javascript-client-commits-past-the-end", fails = "alerts after it has resumed")
   void aProgramThatKeepsAHighOffsetAsADoubleSkipsNothing() throws Exception {
     fronts.serve(madeAt(1_800_000_000_000L, 1));
