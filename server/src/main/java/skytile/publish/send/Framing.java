@@ -14,8 +14,6 @@ public record Framing(
     boolean hasCheckpoints, int stripe, int stripes, Supplier<String> digestEnding) {
   public static final int MAX_STRIPES = 32;
 
-  private static final Supplier<String> NO_ENDING = () -> "";
-
   public Framing {
     BadInput.require(
         stripe >= 0 && stripe < stripes && stripes <= MAX_STRIPES,
@@ -23,7 +21,7 @@ public record Framing(
   }
 
   public Framing(boolean hasCheckpoints, int stripe, int stripes) {
-    this(hasCheckpoints, stripe, stripes, NO_ENDING);
+    this(hasCheckpoints, stripe, stripes, () -> "");
   }
 
   public Framing endingDigests(Supplier<String> ending) {
