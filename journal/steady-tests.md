@@ -78,3 +78,8 @@ None of these found another. They are scratch changes, and are not in the reposi
 With about two cores for seven such runs at once, a JVM took over a minute to start, and three tests ran out of time. We changed none of those limits.
 The fault test's record reached 2 GB in a run that such a load had stretched to eight minutes. Three at once filled a disk of 8 GB, and uploads stopped.
 Once a node ended on a SIGHUP, in the second in which the shell that had started the run ended. We did not find out why only the node got it. Nothing in the product or its tests sends one.
+
+## A deadline on a starved machine
+
+With the roll call in place, `ChipWorkersEndToEndTest` failed once in a full run beside eight other jobs, at a load of about 115 on 32 cores. Its worst wait past the deadline was 8.4 s, against a bound of 5.
+A deadline now counts only the time in which the leader runs, and each stall of half a second takes it back by two, so a starved leader is meant to wait longer. The unchanged test on four quiet cores had a worst wait of 1.2 s.

@@ -12,4 +12,6 @@ The script has the guide's old file written into it, so it still fails. Our copy
 
 **Cost.** A hosted service that caps `max.message.bytes` may refuse to make such a topic, which must then be made by hand.
 
+**A second reader** found the script's copy weaker than the script, since it changes the client's settings. It also found no fix in the product: the limit is that of MirrorMaker's own producer, towards the user's brokers, and an alert cannot be split.
+
 **Test.** `WideGroupsTest.mirrorMakerIsToldOfASizeThatHoldsEveryAlert`. No test of ours runs MirrorMaker.

@@ -20,4 +20,4 @@ Markers and `.skip` files no longer steer the watcher, so the argument above is 
 - A listed file does not have its manifest's bytes. The writer has said that they exist, and a copy that is stuck looks like one that is slow.
 - The exposure before has no manifest, which looks like one that is late.
 
-What could be mended was the way out. [`skip` did not free the watcher](skip-leaves-the-watcher-waiting.md), and [one chip of another band](one-faulty-file-loses-sound-chips.md) held all the others. No second reader has yet tried to find a fix for the two waits.
+What could be mended was the way out. [`skip` did not free the watcher](skip-leaves-the-watcher-waiting.md), and [one chip of another band](one-faulty-file-loses-sound-chips.md) held all the others. A second reader found no fix within the contract for bytes that were never seen, or for a predecessor without a manifest. It did find a case that can be mended, `rewritten-table-holds-a-chip-already-sent`.
