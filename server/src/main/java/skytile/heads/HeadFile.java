@@ -105,6 +105,8 @@ record HeadFile(HeadFileName name, Directory directory) {
 
   /** Writes one under a passing name. For one thread at a time. */
   static final class Draft {
+    private static final int PROBE_BYTES = 4096;
+
     private final Disk disk;
     private final String draftName;
     private final Disk.Output out;
@@ -154,6 +156,15 @@ record HeadFile(HeadFileName name, Directory directory) {
               Checksum.of(encoded, 0, encoded.length));
       disk.rename(draftName, name.toString());
       return new HeadFile(name, directory);
+    }
+
+    /** Writes a little, and discards it. */
+    void probe() {
+      try {
+        append(new byte[PROBE_BYTES]);
+      } finally {
+        discard();
+      }
     }
 
     void discard() {

@@ -39,6 +39,10 @@ final class HeadFiler {
       this.whenFiled = whenFiled;
     }
 
+    boolean isGivenUp() {
+      return isGivenUp;
+    }
+
     private List<FiledPage> pages() {
       return List.copyOf(written.values());
     }
@@ -104,6 +108,17 @@ final class HeadFiler {
     return file;
   }
 
+  /** Tries it, since a disk can refuse writes though it has room. */
+  boolean canWrite() {
+    try {
+      new HeadFile.Draft(folder.disk(), ++drafts).probe();
+      return true;
+    } catch (UncheckedIOException e) {
+      folder.noteFailure(e);
+      return false;
+    }
+  }
+
   /** Ends the shared file if it is old enough. */
   void finishDue() {
     if (shared != null && loop.hasPassed(SHARED_AGE, shared.sinceNanos)) {
@@ -127,8 +142,14 @@ final class HeadFiler {
 
   /** The set gets no file, and neither do those that share one with it. */
   void giveUp(Filing filing) {
-    filing.isGivenUp = true;
+    if (filing.isGivenUp) {
+      return;
+    }
     OpenFile file = filing.file;
+    for (Filing lost : file == null ? List.of(filing) : file.sets) {
+      lost.isGivenUp = true;
+      folder.noteLost(lost.set.first(), lost.night);
+    }
     if (file != null) {
       letGo(file);
       try {

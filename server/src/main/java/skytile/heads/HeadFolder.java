@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -50,6 +51,9 @@ final class HeadFolder {
   private long bytes;
   private int lastNight = Integer.MIN_VALUE;
 
+  /** The first exposure that has lost its file, or got none, since this was last taken. */
+  private long firstLost = Long.MAX_VALUE;
+
   /** Opened again after any failure, since the folder itself may have been deleted. */
   private volatile @Nullable Disk disk;
 
@@ -87,6 +91,46 @@ final class HeadFolder {
     } catch (UncheckedIOException e) {
       noteFailure(e);
     }
+  }
+
+  /**
+   * Forgets the files that somebody else has deleted. It blocks, and no file is added meanwhile.
+   */
+  void dropMissing() {
+    List<HeadFileName> listed = names();
+    if (listed.isEmpty()) {
+      return;
+    }
+    try {
+      Set<String> present = Set.copyOf(disk().list());
+      listed.stream().filter(it -> !present.contains(it.toString())).forEach(this::remove);
+    } catch (UncheckedIOException e) {
+      noteFailure(e);
+    }
+  }
+
+  private synchronized List<HeadFileName> names() {
+    return byExposure.values().stream().flatMap(List::stream).map(Listed::name).toList();
+  }
+
+  synchronized boolean has(HeadFileName name) {
+    return byExposure.getOrDefault(name.last(), List.of()).stream()
+        .anyMatch(it -> it.name.equals(name));
+  }
+
+  /** Notes that heads from this exposure on have no file, if their night should have one. */
+  synchronized void noteLost(long first, int night) {
+    firstLost = isKept(night) ? Math.min(firstLost, first) : firstLost;
+  }
+
+  synchronized boolean hasLost() {
+    return firstLost != Long.MAX_VALUE;
+  }
+
+  synchronized long takeFirstLost() {
+    long first = firstLost;
+    firstLost = Long.MAX_VALUE;
+    return first;
   }
 
   /** Takes a file that has just been written. */
@@ -185,6 +229,7 @@ final class HeadFolder {
     synchronized (this) {
       List<Listed> its = byExposure.get(name.last());
       if (its != null && its.removeIf(it -> it.name.equals(name))) {
+        noteLost(name.first(), name.night());
         files--;
         bytes -= name.bytes();
         byExposure.remove(name.last(), List.of());

@@ -2,6 +2,7 @@ package skytile.heads;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +49,9 @@ public final class HeadLog {
   public static final int DEFAULT_NIGHTS = 30;
   private static final Duration UPKEEP_PERIOD = Duration.ofSeconds(1);
 
-  /** So many sets are known whatever becomes of their files, and so are not made twice. */
+  private static final Duration REVIEW_PERIOD = Duration.ofSeconds(30);
+
+  /** So many sets are known even while the disk takes no files, and so are not made twice. */
   private static final int RECENT_SETS = 1024;
 
   /** To walk one row costs about as much as to read so much of a file. */
@@ -76,7 +80,12 @@ public final class HeadLog {
   private final AtomicBoolean isUpkeepQueued = new AtomicBoolean();
 
   /** The earliest begun comes first. */
-  private final Deque<Entry> recent = new ArrayDeque<>();
+  private final Deque<Draft> recent = new ArrayDeque<>();
+
+  private long firstToRemake = Long.MAX_VALUE;
+
+  /** The writer owns it. */
+  private long reviewedNanos;
 
   /**
    * Prepares one, which leaves the disk alone until it is started.
@@ -95,6 +104,7 @@ public final class HeadLog {
     this.isThisHistory = isThisHistory;
     this.memoryBytes = memoryBytes;
     this.loop = loop;
+    reviewedNanos = loop.nanoTime();
     folder = new HeadFolder(settings, spareBytes, loop, memoryBytes);
     filer = new HeadFiler(folder, loop);
     writer = new SerialExecutor(pool, why -> LOG.warn("keeping the head log failed", why));
@@ -117,6 +127,17 @@ public final class HeadLog {
     return folder.isKept(Nights.of(exposure.mjd())) && folder.hasRoomToSpare();
   }
 
+  /**
+   * The first exposure whose heads have been lost since the last call, and could now be stored
+   * again. It is the highest long if there is none. Their sets are no longer found.
+   */
+  public synchronized long takeFirstLost() {
+    recent.removeIf(it -> it.isToBeRemade);
+    long first = firstToRemake;
+    firstToRemake = Long.MAX_VALUE;
+    return first;
+  }
+
   public long diskBytes() {
     return folder.bytes();
   }
@@ -128,7 +149,10 @@ public final class HeadLog {
   public List<Entry> find(long first, long last) {
     Map<HeadSet, Entry> found = new LinkedHashMap<>();
     synchronized (this) {
-      recent.stream().filter(it -> it.set.meets(first, last)).forEach(it -> found.put(it.set, it));
+      recent.stream()
+          .map(it -> it.entry)
+          .filter(it -> it.set.meets(first, last))
+          .forEach(it -> found.put(it.set, it));
     }
     for (HeadFileName name : folder.between(first, last)) {
       folder.open(name).ifPresent(file -> addSets(file, first, last, found));
@@ -156,7 +180,7 @@ public final class HeadLog {
   public Draft begin(HeadSet set, ExposureRecord last) {
     Draft draft = new Draft(set, Nights.of(last.mjd()));
     synchronized (this) {
-      recent.add(draft.entry);
+      recent.add(draft);
       if (recent.size() > RECENT_SETS) {
         recent.removeFirst();
       }
@@ -240,6 +264,9 @@ public final class HeadLog {
     private final HeadFiler.Filing filing;
     private final Map<Integer, CompletableFuture<HeadPage>> coming = new ConcurrentHashMap<>();
 
+    /** It has no file, and the disk would now take one. The log's lock guards it. */
+    private boolean isToBeRemade;
+
     private Draft(HeadSet set, int night) {
       entry = new Entry(set, null);
       filing =
@@ -275,6 +302,17 @@ public final class HeadLog {
       entry.awaited.remove(index);
     }
 
+    private boolean isInMemory() {
+      return IntStream.range(0, entry.set.pages().size())
+          .allMatch(it -> pages.peek(entry.key(it)).isPresent());
+    }
+
+    /** Only the writer may ask. */
+    private boolean isLost() {
+      Filed filed = entry.filed;
+      return filed == null ? filing.isGivenUp() : !folder.has(filed.name);
+    }
+
     private CompletableFuture<HeadPage> take(int index) {
       return Objects.requireNonNull(coming.remove(index));
     }
@@ -287,7 +325,32 @@ public final class HeadLog {
             isUpkeepQueued.set(false);
             filer.finishDue();
             folder.prune();
+            if (loop.hasPassed(REVIEW_PERIOD, reviewedNanos)) {
+              reviewedNanos = loop.nanoTime();
+              forgetLost();
+            }
           });
+    }
+  }
+
+  /**
+   * Sets without a file are made again once they are forgotten, so that waits for a sound disk. One
+   * that memory still holds costs its readers nothing, and is left for an idle time.
+   */
+  private void forgetLost() {
+    folder.dropMissing();
+    boolean canMend = folder.hasLost() && folder.hasRoomToSpare() && filer.canWrite();
+    List<Draft> useless;
+    synchronized (this) {
+      if (canMend) {
+        firstToRemake = Math.min(firstToRemake, folder.takeFirstLost());
+        recent.forEach(it -> it.isToBeRemade = it.isLost());
+      }
+      useless = new ArrayList<>(recent.stream().filter(it -> it.isToBeRemade).toList());
+    }
+    useless.removeIf(Draft::isInMemory);
+    synchronized (this) {
+      useless.forEach(recent::remove);
     }
   }
 }

@@ -16,8 +16,9 @@ import skytile.world.World;
 
 /**
  * Makes the heads that the log lacks of the nights that it keeps: after a restart, a load or a
- * move, or because a shard or the follower was behind. It works only while no exposures come, and
- * goes from the newest back. Each of its passes ends where the last one began.
+ * move, or because a shard or the follower was behind, or a file was lost. It works only while no
+ * exposures come, and goes from the newest back. Each of its passes ends where the last one began,
+ * or at the first lost file.
  */
 final class HeadBackfill {
   /** Longer than the gaps between a night's exposures, which need the disk. */
@@ -37,6 +38,10 @@ final class HeadBackfill {
   private OptionalLong present = OptionalLong.empty();
   private long presentSinceNanos;
   private boolean isBusy;
+  private long workedNanos;
+
+  /** Before it goes back for lost heads. It doubles each time, since those may be lost again. */
+  private Duration respite = Duration.ZERO;
 
   /** The shards that the exposures below are of. */
   private List<Integer> filled = List.of();
@@ -85,6 +90,8 @@ final class HeadBackfill {
     if (!now.equals(present)) {
       present = now;
       presentSinceNanos = loop.nanoTime();
+      workedNanos = presentSinceNanos;
+      respite = Duration.ZERO;
     }
     if (isBusy || now.isEmpty() || !loop.hasPassed(IDLE, presentSinceNanos)) {
       return;
@@ -92,7 +99,7 @@ final class HeadBackfill {
     long last = now.getAsLong();
     List<Integer> ready = owned.get().stream().filter(it -> shards.applied(it) >= last).toList();
     if (next <= doneThrough || !ready.equals(filled)) {
-      doneThrough = ready.equals(filled) ? top : 0;
+      doneThrough = ready.equals(filled) ? stillDoneThrough() : 0;
       filled = ready;
       top = last;
       next = last;
@@ -106,11 +113,22 @@ final class HeadBackfill {
               .thenComposeAsync(after -> fill(after, through, ready), pool),
           rest -> {
             isBusy = false;
+            workedNanos = loop.nanoTime();
             next = rest;
             goOn();
           },
           _ -> isBusy = false);
     }
+  }
+
+  /** What the passes so far have been through, short of the heads that have been lost since. */
+  private long stillDoneThrough() {
+    long firstLost = loop.hasPassed(respite, workedNanos) ? log.takeFirstLost() : Long.MAX_VALUE;
+    if (firstLost > top) {
+      return top;
+    }
+    respite = respite.multipliedBy(2).plus(IDLE);
+    return firstLost - 1;
   }
 
   /** Makes the last group of a range, and gives the last exposure that is then left. */

@@ -156,6 +156,44 @@ class HeadLogSimulationTest {
     assertReadsAll(node);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"deleted", "refused", "given way"})
+  void anIdleNodeStoresLostHeadsAgainOnceItCanAndNoSooner(String how) {
+    start(1);
+    Site.Machine node = site.machines.getFirst();
+    if (how.equals("refused")) {
+      node.heads.fillUp(0);
+    }
+    expose(EXPOSURES);
+    site.timeline.rest(Duration.ofMinutes(2));
+    if (how.equals("given way")) {
+      node.disk.fillUp(0);
+    }
+    site.timeline.rest(Duration.ofMinutes(10));
+    assertThat(workedOut()).as("while nothing can be stored").isEqualTo(EXPOSURES * ROWS);
+
+    node.heads.heal();
+    node.disk.heal();
+    node.heads.list().forEach(node.heads::delete);
+    site.timeline.rest(Duration.ofSeconds(100));
+
+    assertThat(workedOut()).isEqualTo(2 * EXPOSURES * ROWS);
+    restart();
+    assertReadsAll(node);
+    assertThat(workedOut()).as("after a restart").isEqualTo(2 * EXPOSURES * ROWS);
+  }
+
+  @Test
+  void aDiskThatTakesOnlyTinyFilesIsTriedEverLessOften() {
+    start(1);
+    site.machines.getFirst().heads.fillUp(5000);
+    expose(1);
+
+    site.timeline.rest(Duration.ofHours(1));
+
+    assertThat(workedOut()).isBetween(2L * ROWS, 8L * ROWS);
+  }
+
   @Test
   void headsThatWereMissedAreMadeOnceNoExposuresComeAndQueriesGetACore() {
     start(1);
