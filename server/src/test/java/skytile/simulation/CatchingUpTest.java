@@ -69,6 +69,9 @@ class CatchingUpTest {
 
   private int fields = 4;
 
+  /** By how much the exposures' ids rise. */
+  private long idStep = 1;
+
   private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   private long heads;
   private long histories;
@@ -149,7 +152,7 @@ class CatchingUpTest {
 
     @Override
     public void completed(long exposureId) {
-      completed = exposureId;
+      completed = exposureId / idStep;
     }
 
     @Override
@@ -455,6 +458,28 @@ class CatchingUpTest {
     assertThat(spoolFiles(node)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 1000})
+  void theSpoolKeepsForLateReadersAloneWhateverGapsTheIdsHave(int step) {
+    idStep = step;
+    fields = 24;
+    start(1);
+    Site.Machine node = site.machines.getFirst();
+    new Reader(1, node);
+    new Reader(97, node);
+    Reader late = new Reader(1, node);
+    expose(fields);
+    assertThat(spoolFiles(node)).as("for those who were on time").isEmpty();
+
+    late.freeze();
+    expose(fields);
+    long before = histories;
+    late.wake();
+    assertAllHaveEverything();
+
+    assertThat((histories - before) / (double) ROWS).as("exposures read again").isLessThan(3);
+  }
+
   private static List<String> spoolFiles(Site.Machine node) {
     return node.disk.list().stream().filter(it -> it.startsWith("spool-")).toList();
   }
@@ -578,14 +603,15 @@ class CatchingUpTest {
   }
 
   private void save() {
-    Exposure exposure = Exposure.blank(++last, 61_000.0 + last, Band.R, ROWS);
+    Exposure exposure = Exposure.blank(++last * idStep, 61_000.0 + last, Band.R, ROWS);
     for (int row = 0; row < ROWS; row++) {
       exposure.keys()[row] = row;
       exposure.ra()[row] = 10 + row * 0.02;
       exposure.dec()[row] = last % fields;
     }
     CompletableFuture<Object> saved = new CompletableFuture<>();
-    site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), saved::complete);
+    site.insist(
+        node -> node.ledger().save(exposure, exposure.id() - idStep, false), saved::complete);
     site.timeline.runUntil(saved::isDone, Duration.ofMinutes(1));
   }
 

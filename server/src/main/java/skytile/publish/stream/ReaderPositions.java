@@ -3,7 +3,9 @@ package skytile.publish.stream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import skytile.exposure.DecidedExposure;
 import skytile.limit.Origin;
 
 /**
@@ -31,16 +33,19 @@ final class ReaderPositions {
               : stream.selection().filter().isEmpty() ? 1 : 1.0 / CROWD);
     }
 
-    boolean awaits(long exposureId) {
-      return exposureId > through && exposureId - through <= NEAR_EXPOSURES && exposureId <= until;
+    /** It must be complete through {@code near} at least. */
+    boolean awaits(long exposureId, long near) {
+      return exposureId > through && through >= near && exposureId <= until;
     }
 
-    double shareOf(long exposureId) {
-      return awaits(exposureId) ? share : 0;
+    double shareOf(long exposureId, long near) {
+      return awaits(exposureId, near) ? share : 0;
     }
   }
 
   private final Set<OpenStream> open = new LinkedHashSet<>();
+
+  private final IdGaps gaps = new IdGaps();
 
   /** The latest first. */
   private final Deque<Position> absent = new ArrayDeque<>();
@@ -69,23 +74,31 @@ final class ReaderPositions {
     }
   }
 
+  /** Takes the first exposures that are at or past an id, which a stream is about to read. */
+  synchronized void noteExposures(long from, List<DecidedExposure> exposures) {
+    gaps.note(from, exposures);
+  }
+
   /** Whether several open streams are in an exposure, or about to come to it. */
   synchronized boolean hasCrowd(long exposureId) {
-    return open.stream().filter(it -> Position.of(it).awaits(exposureId)).limit(CROWD).count()
+    long near = gaps.back(exposureId, NEAR_EXPOSURES);
+    return open.stream().filter(it -> Position.of(it).awaits(exposureId, near)).limit(CROWD).count()
         == CROWD;
   }
 
   /**
    * How many readings of an exposure's histories those want who are in it or about to come, up to
-   * one.
+   * one. The id just before an exposure's stands for the exposure before it.
    */
-  synchronized double demand(long exposureId) {
+  synchronized double demand(long id) {
+    long exposureId = gaps.back(id + 1, 1);
+    long near = gaps.back(exposureId, NEAR_EXPOSURES);
     double sum = 0;
     for (var streams = open.iterator(); sum < 1 && streams.hasNext(); ) {
-      sum += Position.of(streams.next()).shareOf(exposureId);
+      sum += Position.of(streams.next()).shareOf(exposureId, near);
     }
     for (var positions = absent.iterator(); sum < 1 && positions.hasNext(); ) {
-      sum += positions.next().shareOf(exposureId);
+      sum += positions.next().shareOf(exposureId, near);
     }
     return sum;
   }

@@ -216,6 +216,7 @@ final class SheetWalk implements Requester {
             range,
             wanted::reaches,
             streams.lastPublished());
+    streams.positions().noteExposures(exposureId, span.exposures());
     // A replay is quick, and would push out the spans of everybody else.
     boolean isShared =
         listsAll
