@@ -55,12 +55,17 @@ public final class Refounding {
     }
   }
 
-  /** Gives the nodes of a plan a new id, and returns their settings. It can be repeated. */
+  /**
+   * Gives the nodes of a plan a new id, and returns their settings. It can be repeated. A log that
+   * was only founded here for another machine, as by a promotion, says nothing of that machine's.
+   */
   public static List<Settings> replan(ClusterFolder plan) throws IOException {
     for (Settings node : plan.nodes()) {
+      LogState log = LogState.of(DataFolder.logOf(node));
       BadInput.require(
-          LogState.of(DataFolder.logOf(node)) == LogState.UNFOUNDED,
-          "node %s still has its log, in %s".formatted(node.nodeId(), DataFolder.logOf(node)));
+          log == LogState.UNFOUNDED || (log == LogState.FOUNDED && !node.isOnThisMachine()),
+          "node %s still has its log, in %s. For a restore, first move its data folder away."
+              .formatted(node.nodeId(), DataFolder.logOf(node)));
     }
     List<Settings> renewed = renewed(plan.nodes());
 

@@ -86,6 +86,28 @@ class FolderStatesTest {
     assertThat(loadedThrough(1)).isOne();
   }
 
+  /** A promotion founds the log in the plan, and a copy of that folder is what runs. */
+  @Test
+  void aPlanForOtherMachinesIsReplannedThoughItHoldsALogThatNeverRan() throws IOException {
+    succeeds("cluster", "plan", "sky0.example.org", "--dir", dir);
+    ClusterFolder plan = new ClusterFolder(dir);
+    Settings old = plan.node(0);
+    Wiring.found(old);
+    Set<Path> before = files();
+
+    succeeds("cluster", "replan", "--dir", dir);
+
+    assertThat(plan.node(0).get(Setting.CLUSTER_ID)).isNotEqualTo(old.get(Setting.CLUSTER_ID));
+    assertThat(files()).containsAll(before);
+  }
+
+  @Test
+  void aClusterThatCouldStartHereIsNotReplanned() throws IOException {
+    create(1);
+
+    assertThat(fails("cluster", "replan", "--dir", dir)).contains("still has its log", "move");
+  }
+
   @Test
   void nodesThatAreLoadedWithUnlikeReplicasHaveEveryShardBetweenThem() throws IOException {
     LocalSetup.create(dir, 3, Ports.freeBase(3), Map.of("shards", "12", "replicas", "1"));
