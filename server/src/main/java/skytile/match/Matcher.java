@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -199,7 +200,11 @@ public final class Matcher {
       return call.whenComplete(
           (_, failure) -> {
             if (failure != null) {
-              String why = String.valueOf(Futures.cause(failure).getMessage());
+              Throwable cause = Futures.cause(failure);
+              String why =
+                  cause instanceof CancellationException
+                      ? "the matching of earlier exposures was called off"
+                      : String.valueOf(cause.getMessage());
               entry.fail(new Unavailable(why));
               answer.complete(new MatchOutcome.HeldUp(one.node(), why));
             }

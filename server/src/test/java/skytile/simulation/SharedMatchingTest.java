@@ -418,6 +418,9 @@ class SharedMatchingTest {
           .as(site.timeline::story)
           .map(ExposureRecord::decision)
           .isEqualTo(expected);
+      assertThat(site.timeline.story().lines())
+          .as("the log")
+          .noneMatch(it -> it.endsWith(": null"));
     }
 
     void await(BooleanSupplier condition) {
