@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.junit.jupiter.api.Test;
 import skytile.exposure.Column;
+import skytile.world.KnownBug;
 
 class AlertSchemaTest {
   private static final List<AlertSchema> ALL =
@@ -22,6 +23,13 @@ class AlertSchemaTest {
     assertThat(ALL)
         .map(AlertSchema::id)
         .containsExactly(1, 2, 1257425589, 1117446548, 1310507243, 1692243919);
+  }
+
+  @Test
+  @KnownBug(value = "schema-text-gives-the-old-rise-rate", fails = "in any band")
+  void theNewestRecipesSchemaDoesNotDescribeAnOlderRiseRate() {
+    assertThat(Recipe.of(Recipe.NEWEST).schema().avro().getField("riseRate").doc())
+        .doesNotContain("any band");
   }
 
   @Test

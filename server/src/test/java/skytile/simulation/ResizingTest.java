@@ -19,6 +19,7 @@ import skytile.save.ledger.Command;
 import skytile.save.ledger.LedgerStateMachine;
 import skytile.simulation.Site.Machine;
 import skytile.world.BadInput;
+import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 
 /** A cluster that has grown or shrunk is as safe as one that was founded at its size. */
@@ -280,6 +281,30 @@ class ResizingTest {
       drill.site.log.refusesNewVoters = false;
       drill.rest(5);
       assertThat(drill.status().nodes()).allMatch(node -> node.voter() && node.reachable());
+    }
+  }
+
+  @Test
+  @KnownBug(value = "healing-nodes-are-not-reachable", fails = "living nodes")
+  void nodesThatCopyADeadNodesShardsAreStillReachable() {
+    try (Drill drill = new Drill(4, 0, 10, it -> it.deadAfter.toMinutes() < 1)) {
+      assertThat(drill.ask(node -> node.ledger().save(Drill.allSky(1), 0, false)))
+          .isInstanceOf(Admission.Saved.class);
+      drill.rest(60);
+      Machine dead = drill.followers.getLast();
+      drill.site.machines.forEach(it -> it.life.slowDisk(100 * Timeline.MILLI));
+      dead.life.kill();
+      drill.rest(2);
+      List<String> waits = new ArrayList<>();
+      for (int step = 0; step < 1200 && !drill.map().shardsOf(dead.member.id()).isEmpty(); step++) {
+        drill.site.timeline.rest(Duration.ofMillis(100));
+        drill.status().nodes().stream()
+            .filter(it -> it.connected() && !it.reachable())
+            .forEach(it -> waits.add(it.waitingFor()));
+      }
+
+      assertThat(drill.map().shardsOf(dead.member.id())).isEmpty();
+      assertThat(waits).as("what living nodes waited for").isEmpty();
     }
   }
 

@@ -20,6 +20,7 @@ import skytile.exposure.Footprint;
 import skytile.exposure.Ids;
 import skytile.publish.lookup.OutburstRanking.Candidate;
 import skytile.publish.range.Selection;
+import skytile.world.KnownBug;
 import skytile.world.Unavailable;
 
 class OutburstSearchTest {
@@ -133,6 +134,25 @@ class OutburstSearchTest {
       }
       assertThat(survey.read).as("seed %s", seed).doesNotHaveDuplicates();
     }
+  }
+
+  @Test
+  @KnownBug(value = "late-exposure-hides-tonights-outbursts", fails = "after an old exposure")
+  void anOldExposureThatIsSavedLateLeavesTheLastNightsAsTheyWere() {
+    Survey survey = new Survey(1);
+    survey.add(10);
+    ExposureRecord last = survey.saved.getLast();
+    List<Candidate> before = survey.search.search(last, 7).candidates();
+    assertThat(before).isNotEmpty();
+
+    var old =
+        new ExposureRecord(
+            last.id() + 1, last.mjd() - 40, Band.R, 0, HASH, new Footprint(0, 0, 0), 2);
+    survey.saved.add(old);
+
+    assertThat(survey.search.search(old, 7).candidates())
+        .as("after an old exposure")
+        .isEqualTo(before);
   }
 
   @Test

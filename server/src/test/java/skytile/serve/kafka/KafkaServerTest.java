@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.limit.Limiter;
 import skytile.publish.topic.TopicDefinition;
 import skytile.world.Await;
+import skytile.world.KnownBug;
 
 /** The protocol's corners and the limits, on one front. */
 class KafkaServerTest {
@@ -85,6 +86,27 @@ class KafkaServerTest {
 
     assertThat(answer.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
     assertThat(answer.apiKeys().find(ApiKeys.PRODUCE.id)).isNotNull();
+  }
+
+  /** As a stock client does, it hangs up on an answer that is too long, and asks the same again. */
+  @Test
+  @KnownBug(value = "fetch-that-outlasts-its-timeout-never-ends", fails = "sizes of its answers")
+  void aConsumerWhoseLinkCarriesLittleWithinItsTimeoutGetsAnAnswerInTheEnd() throws IOException {
+    int carriedBytes = 200_000;
+    survey.expose(2000, 4000);
+    awaitCounted(1);
+    FetchRequestData fetch = fetch(1);
+    fetch.topics().getFirst().partitions().getFirst().setPartitionMaxBytes(1 << 20);
+    List<Integer> sizes = new ArrayList<>();
+
+    for (int attempt = 0; attempt < 8; attempt++) {
+      try (RawKafkaClient client = connect()) {
+        client.send(RawKafkaClient.bytesOf(fetch, 12));
+        sizes.add(client.receiveSize());
+      }
+    }
+
+    assertThat(sizes).as("sizes of its answers").anyMatch(it -> it > 4000 && it <= carriedBytes);
   }
 
   @Test

@@ -43,6 +43,11 @@ final class RawKafkaClient implements AutoCloseable {
     write(ByteBuffer.allocate(4 + request.length).putInt(request.length).put(request).array());
   }
 
+  /** Reads no more of the next answer than this. */
+  int receiveSize() throws IOException {
+    return new DataInputStream(socket.getInputStream()).readInt();
+  }
+
   ByteBuffer receive() throws IOException {
     DataInputStream in = new DataInputStream(socket.getInputStream());
     byte[] answer = new byte[in.readInt()];
