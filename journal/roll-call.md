@@ -23,10 +23,21 @@ Every fault now holds the deadline by doing nothing, and only one place in the w
 - **Waiting senders.** A node already checks that its client is there before it asks the leader again. So each such question proves a sender, and nodes of 5.0.0 give the proof too. The leader now answers after half a second, and at once at a roll call.
   My first version counted the 1.5 s that it takes to notice an absence, and that time is now taken back. I saw that while reading one failed seed of 200, whose model also let writers be too slow by up to 0.2 s. I corrected both.
 - **Watchers report even with nothing to send,** four times a second. Otherwise one that is blind to an exposure's first chip would be unknown, and other senders would let the deadline pass.
-- **A watcher that stays away** must not stop the others for ever. It counts as dead 15 s after the deadline's time, or two minutes later while its request is open, since a machine without power closes no connection. If it is the only sender, the exposure waits for it without limit.
+- **A watcher that stays away** must not stop the others for ever. It counts as dead 15 s after the deadline's time, or two minutes later while its connection is open, since a machine without power closes no connection. If it is the only sender, the exposure waits for it without limit.
 - **Each run has its own number, and its folder a name.** A restarted watcher thus releases its predecessor after 2 s. The name alone would have two watchers of one folder replace each other's chips without end.
 - **An offer** is all that a watcher has. It replaces the one before, so a deleted or retracted chip is gone. An answer counts only while the leader holds that very offer.
 - **A mixed cluster** answers the watcher's report with 404. The watcher then holds the deadline off in the old way, for every fault that it survives.
+
+## Who remembers the watchers
+
+At first only the leader's memory did, and [a new leader waited for nobody](bugs/new-leader-forgets-watchers.md).
+
+| option | why not, or why |
+| --- | --- |
+| Every new leader waits the deadline and 15 s | Each failover would cost that, also where no watcher runs. `ChipWorkersEndToEndTest` allows 5 s |
+| A declaration in the log | It would reach mirrors and the public with the folders' names, and push earlier cameras and units out of the bounded past |
+| The watchers carry the list | The only watcher may be the one that is frozen |
+| **The leader tells the voters, who keep a file** | Chosen. It costs nothing without watchers, and covers a restart of all nodes. It is not atomic: a voter that was away until the leader's end may lack the newest watcher |
 
 ## The whole look
 
@@ -46,6 +57,7 @@ Replacing the token in mid-exposure lost nothing, but showed a hang: the open re
 ## What is left
 
 - Two watchers whose earliest chips differ by under a second send different times. The smaller group now holds the deadline, where it used to be lost. The manual asks for the line `mjd` there.
-- A watcher that has only the coverage cannot send it, and lets the deadline pass. It cannot be told from one whose writers are all dead.
+- A watcher that has only the coverage reads it under today's `units`, also for a resend. If those have changed its depths since, the resend does not add up and waits.
+- A watcher that is cut off, or frozen together with the node that it talks to, counts as dead after the deadline and 15 s.
 - A share's client may cache a folder's times, and then hides new files from any look.
 - A watcher notices new `units` within 2 s, and always before a deadline. If other senders complete the exposure sooner than that, its chips keep the earlier units.

@@ -98,6 +98,7 @@ final class Node {
             store,
             new RegisterStore(new FolderDisk(data.register()), RegisterStore.PAGE_ROWS),
             new FolderDisk(data.exposures()),
+            new FolderDisk(data.root()),
             data.heads(settings.get(Setting.HEAD_LOG_NIGHTS)),
             shelf,
             _ -> log,

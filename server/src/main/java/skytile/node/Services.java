@@ -117,6 +117,7 @@ public final class Services {
       Store store,
       RegisterStore register,
       Disk exposures,
+      Disk root,
       HeadLog.Settings heads,
       CatalogShelf catalogs,
       Function<Peers, ReplicatedLog> logOf,
@@ -244,7 +245,8 @@ public final class Services {
                 storedExposures::read,
                 CameraRoutes::cameraIn,
                 CameraRoutes::allCamerasIn,
-                heartbeat::leastMemoryMib)
+                heartbeat::leastMemoryMib,
+                root)
             ::waiting);
     new Membership(stateMachine, peers, config.replication(), controller::needFor);
   }

@@ -108,6 +108,7 @@ final class WarmUp {
               store,
               new RegisterStore(disk, RegisterStore.PAGE_ROWS),
               disk,
+              disk,
               new HeadLog.Settings(() -> disk, 1),
               CatalogShelf.EMPTY,
               _ -> new InMemoryLog(),

@@ -9,6 +9,7 @@ import skytile.exposure.Exposure;
 import skytile.exposure.GivenCoverage;
 import skytile.exposure.Heading;
 import skytile.exposure.Ids;
+import skytile.exposure.UploadReceipt;
 import skytile.save.chips.ChipDigest;
 import skytile.save.chips.ChipRequests.AwaitChips;
 import skytile.save.chips.ChipRequests.ChipBody;
@@ -25,7 +26,7 @@ import skytile.simulation.Site.Machine;
 final class ChipWorker {
   private final Site site;
   private final Machine node;
-  private final ChipHeading sent;
+  private ChipHeading sent;
   private final ChipBody body;
 
   /** Each of its connections has its own number. */
@@ -60,6 +61,20 @@ final class ChipWorker {
         it -> it.ledger().askLeader(new HandInChips(sent, body)),
         it -> hear(own, it),
         _ -> retry(own));
+  }
+
+  void resend(UploadReceipt receipt) {
+    Terms terms = new Terms(List.of(), Optional.of(receipt), Optional.empty());
+    sent =
+        new ChipHeading(
+            sent.heading(),
+            sent.previous(),
+            false,
+            terms,
+            sent.chips(),
+            sent.offer(),
+            sent.units());
+    send();
   }
 
   void leave() {

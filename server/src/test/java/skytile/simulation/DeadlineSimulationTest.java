@@ -20,9 +20,12 @@ import skytile.exposure.Band;
 import skytile.exposure.Chips;
 import skytile.exposure.DeclaredCamera;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.UploadReceipt;
 import skytile.save.chips.ChipRequests.Attend;
 import skytile.save.chips.ChipRequests.ChipOffer;
+import skytile.save.chips.ChipRequests.NoteConnected;
 import skytile.save.chips.ChipRequests.RollCall;
+import skytile.save.ledger.Admission;
 import skytile.save.ledger.DeclarationService.Declare;
 import skytile.save.ledger.Skips;
 import skytile.serve.api.DeclarationKind;
@@ -181,6 +184,89 @@ class DeadlineSimulationTest {
     assertThat(second.answer).isEmpty();
     rest(6000);
     assertThat(second.isSaved()).isTrue();
+  }
+
+  /**
+   * The watcher stalls with the leader, or with every node. Once it is dead, nobody waits again.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aNewLeaderWaitsForTheWatchersOfTheLast(int seed) {
+    start(seed, 5, 1);
+    attend(List.of());
+    rest(1000);
+    replaceLeader(seed % 2 == 0);
+    ChipWorker first = sending(1);
+    rest(19_000);
+    assertThat(first.answer).isEmpty();
+    await(first::isSaved);
+
+    rest(1000);
+    replaceLeader(seed % 2 == 0);
+    ChipWorker second = sending(2);
+    rest(15_000);
+    assertThat(second.isSaved()).isTrue();
+  }
+
+  private void replaceLeader(boolean withAllOthers) {
+    List<Machine> victims =
+        withAllOthers ? site.machines : List.of(site.machines.get(site.log.leader().orElseThrow()));
+    victims.forEach(it -> it.life.kill());
+    rest(10_000);
+    victims.forEach(site::start);
+    rest(20_000);
+  }
+
+  @Test
+  void anIdleWatcherWhoseConnectionIsOpenGetsTwoMinutesMore() {
+    start(1, 2, 1);
+    attend(List.of());
+    ChipWorker waiting = sending(1);
+    for (int second = 1; second <= 145; second++) {
+      site.insist(it -> it.ledger().askLeader(new NoteConnected(7)), _ -> {});
+      rest(1000);
+      assertThat(waiting.answer.isEmpty() || second > 135).isTrue();
+    }
+    assertThat(waiting.isSaved()).isTrue();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anExposureIsSavedJustAfterItsDeadline(int seed) {
+    int deadlineMillis = new SplittableRandom(seed).nextInt(500, 20_000);
+    start(seed, deadlineMillis / 1e3, 1);
+    ChipWorker waiting = sending(1);
+    rest(deadlineMillis);
+    assertThat(waiting.answer).isEmpty();
+    rest(1000);
+    assertThat(waiting.isSaved()).isTrue();
+  }
+
+  @Test
+  void noDeadlineShortensAResend() {
+    start(1, 1, 1);
+    List<ChipWorker> workers = sevenWorkers();
+    workers.forEach(ChipWorker::send);
+    await(() -> workers.stream().allMatch(ChipWorker::isSaved));
+    UploadReceipt receipt =
+        ((Admission.Saved) workers.getFirst().answer.orElseThrow()).receipt().orElseThrow();
+    site.close();
+
+    start(1, 1, 1);
+    List<ChipWorker> again = sevenWorkers();
+    for (ChipWorker next : again) {
+      assertThat(again).allMatch(it -> it.answer.isEmpty());
+      next.resend(receipt);
+      rest(30_000);
+    }
+    assertThat(again).allMatch(ChipWorker::isSaved);
+    assertThat(saved(1).missingChips()).containsExactly(7, 8);
+  }
+
+  private List<ChipWorker> sevenWorkers() {
+    return IntStream.range(0, 7)
+        .mapToObj(chip -> new ChipWorker(site, client, 1, chip, Band.R, List.of()))
+        .toList();
   }
 
   private List<RollCall> attend(List<Long> answers) {

@@ -176,6 +176,7 @@ public final class LeaderLoad {
             new SegmentStore(new SimulatedDisk(id)),
             new RegisterStore(new SimulatedDisk(id), RegisterStore.PAGE_ROWS),
             new SimulatedDisk(id),
+            new SimulatedDisk(id),
             new HeadLog.Settings(() -> new SimulatedDisk(id), 0),
             CatalogShelf.EMPTY,
             _ -> log.of(id, life),

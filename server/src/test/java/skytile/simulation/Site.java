@@ -53,6 +53,7 @@ final class Site {
     final SimulatedDisk exposures;
     final SimulatedDisk register;
     final SimulatedDisk heads;
+    final SimulatedDisk root = new SimulatedDisk(0);
     Life life;
     Services services;
 
@@ -270,6 +271,7 @@ final class Site {
             new SegmentStore(machine.disk),
             new RegisterStore(machine.register, pageRows),
             machine.exposures,
+            machine.root,
             machine.headLog(),
             CatalogShelf.EMPTY,
             _ -> log.of(id, life),

@@ -47,8 +47,22 @@ public final class ChipRequests {
       ChipOffer latest, Optional<Long> exposureId, String folder, List<Long> answers)
       implements Request<RollCalls> {}
 
-  /** The deadlines whose time is up. */
-  public record RollCalls(List<RollCall> calls) {}
+  /** This run of a watcher says nothing, but its connection is open. */
+  public record NoteConnected(long watcher) implements Request<Boolean> {}
+
+  /** From the leader to the voters: the watchers that do not count as dead. */
+  public record KeepWatchers(List<LiveWatcher> live) implements Request<Boolean> {}
+
+  /** One run of a watcher. */
+  public record LiveWatcher(long watcher, String folder) {}
+
+  /**
+   * The deadlines whose time is up.
+   *
+   * @param gathering the time and band of most chips of each exposure that waits, which a watcher
+   *     with only a coverage needs to send that
+   */
+  public record RollCalls(List<RollCall> calls, List<Heading> gathering) {}
 
   /** Whoever has more of this exposure is to send it now. */
   public record RollCall(long exposureId, long number) {}

@@ -26,6 +26,7 @@ import skytile.save.chips.ChipRequests.ChipHeading;
 import skytile.save.chips.ChipRequests.ChipOutcome;
 import skytile.save.chips.ChipRequests.HandInChips;
 import skytile.save.chips.ChipRequests.NoteComing;
+import skytile.save.chips.ChipRequests.NoteConnected;
 import skytile.save.chips.ChipRequests.NoteEarly;
 import skytile.save.chips.ChipRequests.Pending;
 import skytile.save.chips.ChipRequests.SendAgain;
@@ -36,6 +37,7 @@ import skytile.save.ledger.RowQuery;
 import skytile.save.ledger.SaveRequests;
 import skytile.save.ledger.Skips;
 import skytile.save.ledger.SurveyDeclarations;
+import skytile.world.Disk;
 import skytile.world.World;
 
 /**
@@ -46,6 +48,9 @@ import skytile.world.World;
 public final class ChipService {
   /** What a sender is told to wait after a 425 or a 503. */
   public static final Duration RETRY_AFTER = Duration.ofSeconds(1);
+
+  /** For so long a watcher's open connection stands in for its word. Its machine may be gone. */
+  public static final Duration WATCHER_PAUSED = Duration.ofMinutes(2);
 
   /** One exposure's worth of requests may wait for their turn. More are refused at once. */
   private static final int MAX_EARLY = Ids.MAX_CHIP + 2;
@@ -69,7 +74,8 @@ public final class ChipService {
       Function<ExposureRecord, CompletableFuture<Exposure>> fromShards,
       Function<SurveyDeclarations, Optional<DeclaredCamera>> cameraIn,
       Function<SurveyDeclarations, List<DeclaredCamera>> allCamerasIn,
-      IntSupplier leastMemoryMib) {
+      IntSupplier leastMemoryMib,
+      Disk folder) {
     this.stateMachine = stateMachine;
     this.saves = saves;
     turnaways = new Turnaways(world.loop());
@@ -83,7 +89,14 @@ public final class ChipService {
             () -> allCamerasIn.apply(stateMachine.ledger().declarations()),
             leastMemoryMib,
             turnaways,
-            savedChips);
+            savedChips,
+            new RosterCopy(world, peers, folder));
+    peers.handleOnLoop(
+        NoteConnected.class,
+        note -> {
+          gatherings.seeConnected(note.watcher());
+          return stateMachine.leads() ? completedFuture(true) : LedgerStateMachine.notLeading();
+        });
     peers.handleOnLoop(
         Attend.class,
         word ->

@@ -113,6 +113,10 @@ final class Gatherings {
       return chips.votesAgainst(rivals().stream().map(it -> it.chips).toList());
     }
 
+    boolean isLargest() {
+      return rivals().stream().noneMatch(it -> isAhead(it, it.votes(), this, votes()));
+    }
+
     long id() {
       return chips.heading().id();
     }
@@ -129,10 +133,12 @@ final class Gatherings {
   private final SavedChips savedChips;
   private final Watch watch;
   private final Watchers watchers;
+  private final RosterCopy roster;
   private final Map<Long, Deadline> deadlines = new TreeMap<>();
   private final List<Open> open = new ArrayList<>();
   private final Map<Long, Ending> ended = new HashMap<>();
   private boolean isReviewDue;
+  private long inheritedInTerm;
 
   Gatherings(
       World world,
@@ -142,7 +148,8 @@ final class Gatherings {
       Supplier<List<DeclaredCamera>> allCameras,
       IntSupplier leastMemoryMib,
       Turnaways turnaways,
-      SavedChips savedChips) {
+      SavedChips savedChips,
+      RosterCopy roster) {
     this.world = world;
     this.loop = world.loop();
     this.stateMachine = stateMachine;
@@ -152,6 +159,7 @@ final class Gatherings {
     this.leastMemoryMib = leastMemoryMib;
     this.turnaways = turnaways;
     this.savedChips = savedChips;
+    this.roster = roster;
     this.watch = new Watch(loop);
     this.watchers = new Watchers(loop);
   }
@@ -167,6 +175,7 @@ final class Gatherings {
     if (sent.units().filter(it -> !it.equals(currentUnits())).isPresent()) {
       return new SendAgain(OTHER_UNITS);
     }
+    inheritWatchers();
     sent.offer().ifPresent(watchers::see);
     if (sent.offer().filter(watchers::isWithdrawn).isPresent()) {
       return new SendAgain(WITHDRAWN);
@@ -186,6 +195,7 @@ final class Gatherings {
 
   /** Takes a watcher's word, and gives the roll calls. */
   RollCalls attend(Attend word) {
+    inheritWatchers();
     watchers.hear(word);
     // An offer stays until the next is here, for the sake of other senders if that never comes.
     if (word.exposureId().isEmpty()) {
@@ -197,7 +207,32 @@ final class Gatherings {
     List<RollCall> calls = new ArrayList<>();
     deadlines.forEach(
         (id, one) -> one.call().ifPresent(it -> calls.add(new RollCall(id, it.number()))));
-    return new RollCalls(calls);
+    return new RollCalls(
+        calls,
+        unsaved().stream()
+            .filter(it -> it.chips.size() > 0 && it.isLargest())
+            .map(it -> it.chips.heading())
+            .toList());
+  }
+
+  void seeConnected(long watcher) {
+    inheritWatchers();
+    watchers.seeConnected(watcher);
+  }
+
+  private void inheritWatchers() {
+    if (stateMachine.leads() && inheritedInTerm != stateMachine.term()) {
+      inheritedInTerm = stateMachine.term();
+      watchers.inherit(roster.live());
+    }
+  }
+
+  private void shareWatchers() {
+    inheritWatchers();
+    if (stateMachine.leads()) {
+      Duration limit = camera.get().flatMap(DeclaredCamera::deadline).orElse(Duration.ZERO);
+      roster.share(watchers.live(limit), stateMachine.ledger().map().orElseThrow().voters());
+    }
   }
 
   private void dropOffers(Predicate<ChipOffer> which) {
@@ -331,6 +366,7 @@ final class Gatherings {
   }
 
   private void review() {
+    shareWatchers();
     for (Open one : unsaved()) {
       Optional<DeclaredCamera> now = cameraOf(one);
       turnaways.retryAtNanos(one.id()).ifPresent(one.chips::expectRetry);
@@ -373,7 +409,7 @@ final class Gatherings {
     if (now.deadline().isEmpty()) {
       deadlines.remove(one.id());
       return false;
-    } else if (one.rivals().stream().anyMatch(it -> isAhead(it, it.votes(), one, one.votes()))) {
+    } else if (!one.isLargest()) {
       return false;
     }
     long nowNanos = loop.nanoTime();

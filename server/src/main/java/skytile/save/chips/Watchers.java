@@ -1,14 +1,18 @@
 package skytile.save.chips;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import skytile.cluster.Timeouts;
 import skytile.save.chips.ChipRequests.Attend;
 import skytile.save.chips.ChipRequests.ChipOffer;
+import skytile.save.chips.ChipRequests.LiveWatcher;
 import skytile.save.chips.ChipRequests.RollCall;
 import skytile.world.Scheduler;
 
@@ -19,9 +23,6 @@ import skytile.world.Scheduler;
  */
 final class Watchers {
   private static final int MAX_WATCHERS = 1024;
-
-  /** For so long an open request stands in for a word. Its machine may be gone without a sign. */
-  private static final Duration PAUSED = Duration.ofMinutes(2);
 
   private final class Known {
     final long metNanos = loop.nanoTime();
@@ -70,9 +71,37 @@ final class Watchers {
       own.offer = offer.number();
       own.answers = List.of();
     }
-    if (!loop.hasPassed(PAUSED, own.spokeNanos)) {
+    seeConnected(offer.watcher());
+  }
+
+  void seeConnected(long watcher) {
+    Known own = known.get(watcher);
+    if (own != null && !loop.hasPassed(ChipService.WATCHER_PAUSED, own.spokeNanos)) {
       own.seenNanos = loop.nanoTime();
     }
+  }
+
+  /** An earlier leader's watchers get as long to find this one as if they had just spoken. */
+  void inherit(List<LiveWatcher> live) {
+    for (LiveWatcher each : live) {
+      Known own = of(each.watcher());
+      own.folder = each.folder();
+      own.seenNanos = loop.nanoTime();
+      own.spokeNanos = own.seenNanos - 1; // before any that takes over its folder
+    }
+  }
+
+  /** Those that do not count as dead, in a fixed order. */
+  List<LiveWatcher> live(Duration deadline) {
+    return alive(deadline)
+        .map(it -> new LiveWatcher(it.getKey(), it.getValue().folder))
+        .sorted(Comparator.comparingLong(LiveWatcher::watcher))
+        .toList();
+  }
+
+  private Stream<Map.Entry<Long, Known>> alive(Duration deadline) {
+    return known.entrySet().stream()
+        .filter(it -> !loop.hasPassed(Timeouts.LOST.plus(deadline), it.getValue().seenNanos));
   }
 
   private Known of(long watcher) {
@@ -97,8 +126,7 @@ final class Watchers {
    * watcher has offered is here.
    */
   List<String> awaitedFor(RollCall call, Duration deadline, Predicate<ChipOffer> hasCome) {
-    return known.entrySet().stream()
-        .filter(it -> !loop.hasPassed(Timeouts.LOST.plus(deadline), it.getValue().seenNanos))
+    return alive(deadline)
         .filter(
             it ->
                 !it.getValue().answers.contains(call.number())

@@ -9,6 +9,7 @@ import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -143,7 +144,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           return;
         }
         current = null;
-        closeAfter(context, server.limits().idle());
+        closeAfter(
+            context,
+            Objects.requireNonNullElse(
+                context.channel().attr(Caller.IDLE).get(), server.limits().idle()));
       } else if (current == null && unread.peek() instanceof HttpRequest request) {
         input.taken(unread.remove());
         keepOpen();
