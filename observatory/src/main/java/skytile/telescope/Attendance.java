@@ -19,6 +19,8 @@ import java.util.concurrent.TimeUnit;
 import skytile.client.Client;
 import skytile.client.Reply;
 import skytile.client.Upload;
+import skytile.exposure.Band;
+import skytile.table.ExposureStamp;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
@@ -93,6 +95,11 @@ final class Attendance implements AutoCloseable {
     return chips.with("offer", run + "," + word.offer);
   }
 
+  /** Whether this is still the watcher's offer. A cluster of release 5.0 knows of none. */
+  boolean isOffered(Upload upload) {
+    return (run + "," + word.offer).equals(upload.parameters().get("offer"));
+  }
+
   void withdraw() {
     if (word.exposureId.isPresent()) {
       say(new Word(word.offer + 1, Optional.empty(), List.of()));
@@ -112,6 +119,19 @@ final class Attendance implements AutoCloseable {
     return client.flatMap(this::replyTo).stream()
         .flatMap(reply -> reply.json().path("calls").valueStream())
         .map(it -> new Call(it.path("exposureId").asLong(), it.path("number").asLong()))
+        .toList();
+  }
+
+  /** The exposures whose chips wait at the leader. */
+  List<ExposureStamp> gathering() {
+    return client.flatMap(this::replyTo).stream()
+        .flatMap(reply -> reply.json().path("gathering").valueStream())
+        .map(
+            it ->
+                new ExposureStamp(
+                    it.path("exposureId").asLong(),
+                    it.path("mjd").asDouble(),
+                    Band.parse(it.path("band").asText())))
         .toList();
   }
 

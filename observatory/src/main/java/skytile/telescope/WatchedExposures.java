@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -102,6 +103,16 @@ final class WatchedExposures {
     return chipsThatWait(id, look).isPresent() || look.equals(withNothingSound.get(id));
   }
 
+  /** Whether its last reading found no chip that could be sent. */
+  boolean hasHadNothingSound(long id) {
+    return withNothingSound.containsKey(id);
+  }
+
+  /** Whether no chips wait at the cluster, and none of this exposure could be sent at this look. */
+  boolean hasNoChips(long id, Object look) {
+    return open.isEmpty() && look.equals(withNothingSound.get(id));
+  }
+
   private boolean sendWhatIsSound(
       long id, List<ExposureManifest> manifests, Object look, Destination to)
       throws IOException, InterruptedException {
@@ -109,6 +120,9 @@ final class WatchedExposures {
     try (Delivery delivery = Resends.read(id, settings, to, reader)) {
       Step step = delivery.plan().all().getFirst();
       Sender sender = new Sender(to, PATIENCE, false, settings, output);
+      if (id > to.lastSaved() && !to.receipts().has(id) && to.camera().coverage()) {
+        step.group().isAPart |= mayGetMoreCoverage(step.group(), delivery.staged());
+      }
       if (step.group().isAPart) {
         if (id > to.lastSaved()) {
           hold(delivery, sender, look, to);
@@ -129,6 +143,16 @@ final class WatchedExposures {
       say(delivery, delivery.summary("saved"), step.group().missingChips);
       return true;
     }
+  }
+
+  /**
+   * Only a deadline tells a chip that is left out on purpose from one whose coverage is to come.
+   */
+  private static boolean mayGetMoreCoverage(SpooledExposure group, Staged staged) {
+    BitSet lacking = (BitSet) group.present.clone();
+    lacking.andNot(group.uncovered);
+    staged.chipsOfCoverages(group).forEach(lacking::andNot);
+    return group.comesByChip() && !lacking.isEmpty();
   }
 
   private Delivery read(
@@ -176,11 +200,18 @@ final class WatchedExposures {
     }
   }
 
-  /** Whether any of these is plainly of another exposure than the one that is saved. */
+  /**
+   * Whether any of these is plainly of another exposure than the one that is saved. A chip that it
+   * was saved without shows nothing, since a wrong time is a reason for that.
+   */
   boolean areOfAnotherTime(
       List<ExposureManifest> manifests, List<SavedExposure> saved, UnitsHistory units)
       throws IOException {
     for (ExposureManifest manifest : manifests) {
+      if (!manifest.chips().isEmpty()
+          && saved.stream().allMatch(it -> it.missingChips().containsAll(manifest.chips()))) {
+        continue;
+      }
       List<Path> files = manifest.hashes().keySet().stream().filter(Files::isRegularFile).toList();
       List<Double> times = new ArrayList<>();
       for (Mapping mapping : units.resendMappings(settings.mapping())) {

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import skytile.client.Client;
+import skytile.table.ExposureStamp;
 import skytile.telescope.FileHashes.Version;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
@@ -43,6 +44,7 @@ public final class Watcher implements AutoCloseable {
   private final WatcherReport report;
   private final Attendance attendance;
   private final WatchedExposures exposures;
+  private final LoneCoverage coverage;
   private final Map<Long, Failure> failures = new HashMap<>();
 
   /** The ids with a manifest that the log lacks. */
@@ -101,6 +103,7 @@ public final class Watcher implements AutoCloseable {
     report = new WatcherReport(folder, nanoTime, output);
     attendance = new Attendance(folder);
     exposures = new WatchedExposures(settings, attendance, report, output);
+    coverage = new LoneCoverage(settings, attendance, report, output);
     reviewedNanos = nanoTime.getAsLong();
     this.log.append("");
   }
@@ -142,6 +145,9 @@ public final class Watcher implements AutoCloseable {
     if (answered.isPresent()) {
       takeAnswer(answered.get());
     }
+    if (receipts.isPresent() && coverage.takeAnswer(receipts())) {
+      askTheCluster();
+    }
     exposures.keepOnly(index.byId.keySet(), lastSaved);
     if (receipts.isEmpty() || nanoTime.getAsLong() - askedNanos >= RETRY.toNanos()) {
       askTheCluster();
@@ -165,6 +171,7 @@ public final class Watcher implements AutoCloseable {
     while (sendNext()) {
       report.saved();
     }
+    offerLoneCoverage();
     answer(calls);
     long endNanos = System.nanoTime() + POLL.toNanos();
     for (Long id = unlogged.floor(lastSaved);
@@ -190,6 +197,31 @@ public final class Watcher implements AutoCloseable {
     reviewedNanos = nanoTime.getAsLong();
   }
 
+  /** Takes it back once the files have changed. */
+  private void offerLoneCoverage() throws IOException, InterruptedException {
+    Optional<Long> waiting = coverage.waiting().filter(id -> id > lastSaved);
+    if (waiting.isPresent()
+        && !exposures.hasNoChips(waiting.get(), lookForSending(read(waiting.get())))) {
+      coverage.close();
+    }
+    for (ExposureStamp stamp : attendance.gathering()) {
+      if (exposures.hasHadNothingSound(stamp.id())) {
+        List<ExposureManifest> manifests = read(stamp.id());
+        Object look = lookForSending(manifests);
+        if (exposures.hasNoChips(stamp.id(), look)) {
+          coverage.offer(stamp, manifests, look, connection.get(), receipts());
+          return;
+        }
+      }
+    }
+  }
+
+  private boolean hasNoMore(long id, List<ExposureManifest> manifests) throws IOException {
+    Object look = lookForSending(manifests);
+    return exposures.hasNoMore(id, look)
+        && (!exposures.hasHadNothingSound(id) || coverage.hasNoMore(id, manifests, look));
+  }
+
   /** Lets those deadlines pass for which nothing sound can be left in the folder. */
   private void answer(List<Attendance.Call> calls) throws IOException {
     List<Attendance.Call> answers = new ArrayList<>();
@@ -197,7 +229,7 @@ public final class Watcher implements AutoCloseable {
       long id = call.exposureId();
       List<ExposureManifest> manifests = read(id);
       if (manifests.size() == manifestsOf(id).size()
-          && (manifests.isEmpty() || exposures.hasNoMore(id, lookForSending(manifests)))) {
+          && (manifests.isEmpty() || hasNoMore(id, manifests))) {
         answers.add(call);
       }
     }
@@ -208,6 +240,7 @@ public final class Watcher implements AutoCloseable {
   @Override
   public void close() {
     exposures.closeChips();
+    coverage.close();
     attendance.close();
   }
 

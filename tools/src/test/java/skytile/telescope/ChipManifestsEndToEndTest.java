@@ -9,13 +9,17 @@ import static skytile.telescope.TestFiles.write;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +29,9 @@ import org.junit.jupiter.api.io.TempDir;
 import skytile.alert.Recipe;
 import skytile.client.Client;
 import skytile.client.Client.SavedExposure;
+import skytile.client.Outcome;
+import skytile.client.Upload;
+import skytile.exposure.Chips;
 import skytile.node.TestCluster;
 import skytile.world.Await;
 import skytile.world.Folders;
@@ -224,6 +231,117 @@ class ChipManifestsEndToEndTest {
         "the deadline's time is over",
         () -> watcher.report().heldSeconds() > longer || client.status().lastSaved() > 0);
     assertThat(client.exposures(1)).isEmpty();
+  }
+
+  private void sealCoverage(int id, String name, int... chips) throws Exception {
+    StringBuilder table = new StringBuilder(WatchRig.COVERAGE.lines().findFirst().orElseThrow());
+    for (int chip : chips) {
+      table.append("\n%1$s,900,%1$s.5,0,%2$s.5,0,%2$s.5,2,%1$s.5,2".formatted(chip, chip + 1));
+    }
+    write(inbox, name + ".csv", table + "\n");
+    manifest(inbox, name, "exposure " + id, name + ".csv");
+  }
+
+  private List<Integer> coveredChips() throws Exception {
+    Await.until("its alerts", () -> client.status().lastPublished() == 1);
+    List<Integer> covered = new ArrayList<>();
+    for (int chip = 0; chip < 4; chip++) {
+      if (!client.json("/v1/coverage?dec=1&ra=" + (chip + 1)).required("visits").isEmpty()) {
+        covered.add(chip);
+      }
+    }
+    return covered;
+  }
+
+  /** Another sender's, with a row on each chip. */
+  private CompletableFuture<Outcome> sendElsewhere(int id, Optional<String> receipt, int... chips) {
+    String rows =
+        IntStream.of(chips)
+            .mapToObj(chip -> "%s,%s,1,1,1\n".formatted(chip, chip + 1))
+            .collect(Collectors.joining("", "chip,ra,dec,flux,fluxErr\n", ""));
+    Upload upload =
+        new Upload(id, 60_000 + id, "r", Upload.CSV, rows.getBytes(StandardCharsets.UTF_8))
+            .ofChips(Chips.format(IntStream.of(chips).boxed().toList()))
+            .withReceipts(receipt, Optional.empty());
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            outcome.complete(client.save(upload, Duration.ofMinutes(2)));
+          } catch (InterruptedException | RuntimeException e) {
+            outcome.completeExceptionally(e);
+          }
+        });
+    return outcome;
+  }
+
+  @Test
+  void aCoverageWithoutChipsJoinsThoseOfOtherSendersAndDoesSoAgainAfterALoss() throws Exception {
+    succeeds("camera", "--chips=0-3", "--coverage", "--deadline=0.1", "--dir", home);
+    cluster.kill(0);
+    Folders.copy(cluster.dataDir(0), dir.resolve("old"));
+    cluster.restart(0);
+    sealCoverage(1, "e1-coverage", 0, 1, 2, 3);
+    watchUntilItSays("lists no table of detections");
+    CompletableFuture<Outcome> first = sendElsewhere(1, Optional.empty(), 0, 1, 2);
+    watchUntilItSays("saved the coverage of exposure 1");
+    assertThat(coveredChips()).containsExactly(0, 1, 2);
+    Optional<String> receipt = ((Outcome.Saved) first.join()).receipt();
+
+    cluster.wipe(0);
+    cluster.reboot(0);
+    Folders.copy(dir.resolve("old"), cluster.dataDir(0));
+    cluster.restart(0);
+    restartWatcher();
+    CompletableFuture<Outcome> again = sendElsewhere(1, receipt, 0, 1, 2);
+    watchUntil("it is back", again::isDone);
+    assertThat(again.join()).isInstanceOf(Outcome.Saved.class);
+    assertThat(coveredChips()).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void aSilentWatcherHoldsTheDeadlineWhileItsConnectionIsOpen() throws Exception {
+    succeeds("camera", "--chips=0-3", "--deadline=0.1", "--dir", home);
+    try (Client frozen = cluster.client()) {
+      frozen.post("/v1/watchers?offer=7,0&folder=inbox", Duration.ofMinutes(1)).succeeded();
+      CompletableFuture<Outcome> others = sendElsewhere(1, Optional.empty(), 0, 1, 2);
+      Await.until(
+          "the time of a watcher that has ended is over",
+          () ->
+              others.isDone()
+                  || client.status().json().path("waiting").path(0).path("seconds").asDouble()
+                      > 17);
+      assertThat(others).isNotDone();
+    }
+  }
+
+  @Test
+  void aSecondCoverageIsAwaitedUntilTheDeadline() throws Exception {
+    succeeds("camera", "--chips=0-3", "--coverage", "--deadline=600", "--dir", home);
+    sealCoverage(1, "e1-coverage-a", 0, 1, 2);
+    finish(1, 0, 1, 2, 3);
+    watchUntilItSays("chip 0-3 is sent");
+    sealCoverage(1, "e1-coverage-b", 3);
+    watchUntilItSays("saved 1 exposure");
+    assertThat(coveredChips()).containsExactly(0, 1, 2, 3);
+
+    succeeds("camera", "--chips=0-3", "--coverage", "--deadline=0.1", "--dir", home);
+    sealCoverage(2, "e2-coverage-a", 0, 1, 2);
+    finish(2, 0, 1, 2, 3);
+    watchUntilItSays("(id 2) by chips");
+  }
+
+  @Test
+  void aChipThatWasOutvotedForItsTimeHoldsNoLaterExposure() throws Exception {
+    succeeds("camera", "--chips=0-3", "--deadline=0.1", "--dir", home);
+    write(inbox, "e1-d.csv", HEADER + "1,60001.5,r,4,1,1,1\n");
+    manifest(inbox, "e1-d", "exposure 1\\nchip 3", "e1-d.csv");
+    CompletableFuture<Outcome> first = sendElsewhere(1, Optional.empty(), 0, 1, 2);
+    watchUntil("it is refused", () -> first.isDone() && watcher.report().refused() > 0);
+    finish(2, 3);
+    CompletableFuture<Outcome> second = sendElsewhere(2, Optional.empty(), 0, 1, 2);
+    watchUntil("the next is saved", second::isDone);
+    assertThat(client.exposures(1)).containsExactly(saved(1, 3, 3), saved(2, 4));
   }
 
   @Test

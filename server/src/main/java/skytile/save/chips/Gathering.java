@@ -185,8 +185,13 @@ final class Gathering {
     return awaited;
   }
 
+  /** A coverage may leave a chip out, or leave it to another, and only a deadline tells which. */
   boolean awaitsCoverage(DeclaredCamera camera) {
-    return camera.coverage() && !present().stream().allMatch(piles.sum().covered()::get);
+    return camera.coverage()
+        && (!present().stream().allMatch(piles.sum().covered()::get)
+            || (camera.deadline().isPresent()
+                && mayGoShort(camera)
+                && !piles.withoutCoverage().isEmpty()));
   }
 
   private BitSet present() {

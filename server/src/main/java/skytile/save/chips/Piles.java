@@ -1,9 +1,11 @@
 package skytile.save.chips;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import skytile.exposure.Chips;
 import skytile.save.chips.ChipRequests.ChipBody;
 import skytile.save.chips.ChipRequests.ChipHeading;
 import skytile.save.chips.ChipRequests.ChipOffer;
@@ -33,6 +35,21 @@ final class Piles {
 
   boolean holds(ChipOffer offer) {
     return layers.stream().anyMatch(it -> it.offer.equals(Optional.of(offer)));
+  }
+
+  /**
+   * The chips that no coverage has named. One that came beside a coverage of its own is left out on
+   * purpose, but a watcher's offer joins whatever tables have come.
+   */
+  BitSet withoutCoverage() {
+    BitSet lacking = sum.present();
+    layers.stream()
+        .filter(it -> it.offer.isEmpty())
+        .forEach(it -> lacking.andNot(it.pile.outlined()));
+    sum.coverage().outlines().chips().forEach(it -> lacking.clear(it.chip()));
+    lacking.andNot(Chips.setOf(sum.coverage().rejected()));
+    lacking.andNot(Chips.setOf(sum.coverage().incomplete()));
+    return lacking;
   }
 
   void add(ChipHeading sent, ChipBody body) {
