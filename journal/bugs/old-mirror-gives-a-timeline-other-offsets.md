@@ -12,6 +12,7 @@
 | --- | --- |
 | The upgraded mirror takes the survey's offsets | Its own consumers drop every alert, without moving at all |
 | The upgraded mirror gives such records another header | It is no longer a timeline's id, and does nothing while the mirror runs 5.0.0. The mark must also pass to later timelines, to mirrors that follow and through a promotion. This is the next to try |
+| Nodes give a drawn timeline another header | It reaches every case, but breaks each program that compares the header with a timeline, as the manual of 5.0.0 allows |
 | Nodes refuse a mirror of 5.0.0 once a timeline draws | All its subscribers stop just after a disaster, also those over HTTP |
 | Forks keep the offsets of 5.0.0 | Wrong clocks and doubles skip alerts again |
 

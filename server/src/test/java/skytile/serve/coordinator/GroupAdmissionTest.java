@@ -31,7 +31,10 @@ class GroupAdmissionTest {
         .isInstanceOf(GroupAuthorizationException.class);
     assertThatThrownBy(() -> admission.admitMembers("/new", 0))
         .isInstanceOf(GroupAuthorizationException.class);
+    assertThatThrownBy(() -> admission.admitCommit("/new", 0, 0))
+        .isInstanceOf(GroupAuthorizationException.class);
     admission.admitMembers("/7", 0);
+    admission.admitCommit("/7", 200, 200);
     admission.admitJoin("fink/new", "", 0);
     store("/7", -200);
     admission.admitJoin("/new", "", 0);
