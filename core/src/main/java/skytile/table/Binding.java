@@ -473,6 +473,9 @@ public final class Binding {
     if (surveyUnits().isOfRelease50()) {
       row.takeBlanksForZero();
     }
+    if (!mapping.heedsRemarks()) {
+      row.markAsPerhapsSaved();
+    }
     row.keepAsText(Field.NAME.slot);
     constants.forEach((field, value) -> row.parse(field.slot, value));
     return row;

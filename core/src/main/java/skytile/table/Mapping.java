@@ -81,7 +81,8 @@ public record Mapping(
    * For a table that skytile wrote, whose values are converted, whatever its columns are called.
    */
   public Mapping ofSavedValues() {
-    return ignoringRemarks().with(SurveyUnits.SAVED);
+    return ignoringRemarks()
+        .with(new SurveyUnits(SurveyUnits.SAVED.statements(), surveyUnits.isOfRelease50()));
   }
 
   /** That of an MJD which is stated beside tables, as in a manifest. It is a bare column's. */

@@ -51,6 +51,7 @@ public final class Row {
   private int textSlot = ABSENT;
   private int firstDeclaredSlot = Integer.MAX_VALUE;
   private boolean takesBlanksForZero;
+  private boolean mayBeSaved;
   private long number;
   private long line;
   private @Nullable String defect;
@@ -219,6 +220,15 @@ public final class Row {
   /** Whether a declared column reads this slot, alone or beside a field. */
   public boolean feedsDeclared(int slot) {
     return feedsDeclared[slot];
+  }
+
+  void markAsPerhapsSaved() {
+    mayBeSaved = true;
+  }
+
+  /** Whether its table may be a resend, which no suspicion that is new since 5.0 may refuse. */
+  public boolean mayBeSaved() {
+    return mayBeSaved;
   }
 
   /** For a table that release 5.0 may have saved. */

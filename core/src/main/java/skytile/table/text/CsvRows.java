@@ -69,7 +69,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     shape = header.shape();
     laterHeaders = new LaterHeaders(shape, units, preamble);
     worded = new WordedLine(units.columns());
-    rowNames = new RowNames(shape, linesToSkip > 0);
+    rowNames = new RowNames(shape, linesToSkip > 0, row.mayBeSaved());
     totals = new Totals(shape, row);
     separator = header.separator();
     width = header.columns().size();
@@ -130,8 +130,8 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     if (column == 0 && isFilled && !rowNames.hasSeenEnough()) {
       rowNames.seeFirstCell(new String(chars, offset, length), quoted);
     }
-    if (column == 1 && !rowNames.hasSeenEnough()) {
-      rowNames.seeSecondCell(new String(chars, offset, length));
+    if (!rowNames.hasSeenEnough()) {
+      rowNames.seeCell(column, chars, offset, length);
     }
     totals.see(column, chars, offset, length);
     int slot = row.slotOf(column);

@@ -27,24 +27,26 @@ final class RowNames {
   private final CsvShape header;
   private final boolean endsWithAPosition;
   private final boolean endsWithAMeasurement;
-  private final boolean beginsWithAnId;
+  private final int leadingIds;
+  private final boolean mayBeSaved;
   private int rows;
   private int longer;
   private int suspect;
   private boolean hasShiftedRow;
   private boolean areNames = true;
   private String first = "";
-  private String second = "";
+  private String afterIds = "";
   private boolean isQuoted;
 
-  RowNames(CsvShape header, boolean isFirstPiece) {
+  RowNames(CsvShape header, boolean isFirstPiece, boolean mayBeSaved) {
+    this.mayBeSaved = mayBeSaved;
     this.header = header;
     rows = isFirstPiece && !header.endsWithASeparator() ? 0 : ROWS;
     String last = header.columns().stream().map(Column::name).reduce("", (_, name) -> name);
     endsWithAPosition = Field.RA.isCalled(last) || Field.DEC.isCalled(last);
     endsWithAMeasurement = Field.FLUX.isCalled(last) || Field.FLUX_ERR.isCalled(last);
-    beginsWithAnId =
-        header.columns().stream().limit(1).anyMatch(it -> AN_ID.matcher(it.name()).matches());
+    leadingIds =
+        (int) header.columns().stream().takeWhile(it -> AN_ID.matcher(it.name()).matches()).count();
   }
 
   boolean hasSeenEnough() {
@@ -58,16 +60,18 @@ final class RowNames {
     isQuoted = quoted;
   }
 
-  void seeSecondCell(String cell) {
-    second = cell;
+  void seeCell(int column, char[] chars, int offset, int length) {
+    if (column == leadingIds) {
+      afterIds = new String(chars, offset, length);
+    }
   }
 
   /**
-   * Whether the counted first value is the first column's own. If it were a row's name, the second
-   * would be that column's, and the last column would be empty.
+   * Whether the counted first value is the first column's own. If it were a row's name, the value
+   * after the leading ids would be an id too, and the last column would be empty.
    */
   private boolean beginsAsItsHeaderSays() {
-    return beginsWithAnId && (endsWithAMeasurement || second.contains("."));
+    return leadingIds > 0 && (endsWithAMeasurement || afterIds.contains("."));
   }
 
   /**
@@ -78,7 +82,7 @@ final class RowNames {
     rows++;
     boolean isCounted = COUNTED.matcher(first).matches();
     boolean mayHideAValue =
-        isCounted && (isQuoted ? gaps > 0 : gaps == 1 && !beginsAsItsHeaderSays());
+        isCounted && (isQuoted ? gaps > 0 : gaps == 1 && !mayBeSaved && !beginsAsItsHeaderSays());
     if (fields + (mayHideAValue ? 1 : 0) > header.width() && fields <= header.width() + 1) {
       longer++;
       boolean mayBeAName = isQuoted || isCounted;

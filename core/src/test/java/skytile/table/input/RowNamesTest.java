@@ -56,6 +56,7 @@ class RowNamesTest {
             "name,ra,dec,flux,fluxErr\na,1,2,3,4,\nb,2,2,3,4,\n",
             "id,flux,fluxErr,ra,dec\n1,3,4,1,2,\n2,3,4,2,2,\n",
             "id,ra,dec,flux,fluxErr,\n1,1,2,3,4,\n2,2,2,3,4,\n",
+            "source chip ra dec flux fluxErr flags\n1 0 1.0 2 3 4 0 \n2 0 2.0 2 3 4 0 \n",
             "id ra dec flux fluxErr\n1 1 2 3 4 \n2 2 2 3 4 \n",
             "'','ra','dec','flux','fluxErr','n'\n'1',1,2,3,4,''\n'2',2,2,3,4,\n")) {
       assertThat(csv(text.replace('\'', '"')).whole().ra()).as(text).containsExactly(1, 2);

@@ -98,6 +98,13 @@ class SurveyUnitsTest {
   }
 
   @Test
+  void rowsThatOnlyNowLookShiftedCanStillBeResent() {
+    String file = "n snr ra dec flux fluxErr flags\n1 7 1.5 2 3 4 0 \n2 7 2.5 2 3 4 0 \n";
+    refused(file, Mapping.NONE, "row.names=FALSE");
+    assertThat(resendMappings("")).allMatch(it -> read(file, it).contains(2.5));
+  }
+
+  @Test
   void soMustKeywordsAndAColumnsOwnDescription() {
     for (String card :
         List.of(
