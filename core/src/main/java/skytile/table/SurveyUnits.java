@@ -13,9 +13,9 @@ import skytile.world.BadInput;
  * What a survey states once for all its uploads. It counts where neither a file nor an option says.
  *
  * @param statements in the words of a title's brackets, such as "deg,ICRS"
- * @param isOfRelease50 whether files are read as release 5.0 read them, which only a resend needs.
- *     That converted no own column and no manifest's time, did not know the tables of simulate or
- *     of light curves, and took a blank integer in FITS text for 0
+ * @param isOfRelease50 whether files are read as release 5.0 read them, which a resend needs, and
+ *     chips in a rolling upgrade. That converted no own column and no manifest's time, did not know
+ *     the tables of simulate or of light curves, and took a blank integer in FITS text for 0
  */
 public record SurveyUnits(Map<Field, String> statements, boolean isOfRelease50) {
   public static final SurveyUnits NONE = new SurveyUnits(Map.of());
@@ -33,7 +33,7 @@ public record SurveyUnits(Map<Field, String> statements, boolean isOfRelease50) 
     this(statements, false);
   }
 
-  SurveyUnits asInRelease50() {
+  public SurveyUnits asInRelease50() {
     return new SurveyUnits(statements, true);
   }
 

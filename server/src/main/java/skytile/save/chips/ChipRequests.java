@@ -2,6 +2,8 @@ package skytile.save.chips;
 
 import java.util.List;
 import java.util.Optional;
+import skytile.cluster.ClusterMap;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.Request;
 import skytile.exposure.ChipRows;
 import skytile.exposure.GivenCoverage;
@@ -139,9 +141,15 @@ public final class ChipRequests {
   /** The leader does not have them, or no longer. They may or may not be saved. */
   public record SendAgain(String reason) implements ChipOutcome {}
 
-  /** The survey's statement of its units, only for telling it from another. */
-  public static String unitsIn(SurveyDeclarations all) {
-    return all.find("units", "").flatMap(LoggedDeclaration::document).orElse("");
+  /** While a member may be of release 5.0, all read chips as that does, so no exposure is mixed. */
+  public static boolean areReadAsInRelease50(Optional<ClusterMap> map) {
+    return map.filter(it -> !it.has(FeatureLevel.CORRECTIONS)).isPresent();
+  }
+
+  /** The survey's statement of its units and the way of reading, only for telling from another. */
+  public static String unitsIn(SurveyDeclarations all, boolean asInRelease50) {
+    return all.find("units", "").flatMap(LoggedDeclaration::document).orElse("")
+        + (asInRelease50 ? " (5.0)" : "");
   }
 
   private ChipRequests() {}

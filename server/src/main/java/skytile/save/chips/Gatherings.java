@@ -274,7 +274,8 @@ final class Gatherings {
   }
 
   private String currentUnits() {
-    return ChipRequests.unitsIn(stateMachine.ledger().declarations());
+    return ChipRequests.unitsIn(
+        stateMachine.ledger().declarations(), ChipRequests.areReadAsInRelease50(cluster.map()));
   }
 
   List<WaitingExposure> waiting() {

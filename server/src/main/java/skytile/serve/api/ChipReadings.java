@@ -32,6 +32,7 @@ final class ChipReadings {
   record Summary(ChipDigest digest, UploadAnswers.Counts counts) {}
 
   private final UnitsHistory units;
+  private final boolean asInRelease50;
   private final Mapping bare;
   private final Function<Mapping, Reading> reader;
   private final LongConsumer holdBytes;
@@ -44,10 +45,12 @@ final class ChipReadings {
   /** It tells {@code holdBytes} how much its rows take, whenever that grows. */
   ChipReadings(
       UnitsHistory units,
+      boolean asInRelease50,
       List<Column> columns,
       Function<Mapping, Reading> reader,
       LongConsumer holdBytes) {
     this.units = units;
+    this.asInRelease50 = asInRelease50;
     this.bare = Mapping.NONE.with(columns);
     this.reader = reader;
     this.holdBytes = holdBytes;
@@ -56,7 +59,8 @@ final class ChipReadings {
   /** As a new exposure's. If that is refused, a resend's is the first that can be read. */
   ChipBody first(BooleanSupplier isResend) {
     try {
-      add(units.applyTo(bare));
+      Mapping today = units.applyTo(bare);
+      add(asInRelease50 ? today.with(today.surveyUnits().asInRelease50()) : today);
     } catch (BadInput fault) {
       if (fault instanceof BadInput.TooLarge || !isResend.getAsBoolean()) {
         throw fault;
@@ -72,7 +76,7 @@ final class ChipReadings {
   /** For a request with a receipt. */
   ChipBody withEarlier() {
     ChipBody first = first(() -> true);
-    addEarlier(units.earlierMappings(bare));
+    addEarlier(others());
     return first.with(
         readings.entrySet().stream()
             .skip(1)
@@ -82,9 +86,13 @@ final class ChipReadings {
 
   List<Summary> summaries(boolean isSaved) {
     if (isSaved) {
-      addEarlier(units.earlierMappings(bare));
+      addEarlier(others());
     }
     return readings.values().stream().map(Reading::summary).toList();
+  }
+
+  private List<Mapping> others() {
+    return asInRelease50 ? units.resendMappings(bare) : units.earlierMappings(bare);
   }
 
   private void addEarlier(List<Mapping> mappings) {

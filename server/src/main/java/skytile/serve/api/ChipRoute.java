@@ -111,6 +111,7 @@ final class ChipRoute {
     private final BitSet listed;
 
     private List<Column> columns;
+    private boolean asInRelease50;
     private SurveyDeclarations declared = context.heardDeclarations();
 
     Put(Call call) {
@@ -158,7 +159,7 @@ final class ChipRoute {
           terms,
           listed.stream().boxed().toList(),
           WatcherRoute.offerIn(call.query()),
-          Optional.of(ChipRequests.unitsIn(declared)));
+          Optional.of(ChipRequests.unitsIn(declared, asInRelease50)));
     }
 
     /** Asks again while the leader corrects what this node has heard of the survey. */
@@ -237,9 +238,11 @@ final class ChipRoute {
     private HandedIn handIn() {
       try (body) {
         UploadTables tables = receive();
+        asInRelease50 = ChipRequests.areReadAsInRelease50(ledger.map());
         ChipReadings readings =
             new ChipReadings(
                 UnitsRoutes.unitsIn(declared),
+                asInRelease50,
                 columns,
                 mapping -> read(tables, mapping),
                 bytes -> body.hold(tables.heapBytes() + 3 * bytes));
