@@ -8,7 +8,9 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import skytile.cluster.Timeouts;
+import skytile.exposure.ChipRows;
 import skytile.exposure.Chips;
+import skytile.exposure.Coverage;
 import skytile.exposure.DeclaredCamera;
 import skytile.save.chips.ChipRequests.ChipBody;
 import skytile.save.chips.ChipRequests.ChipHeading;
@@ -35,10 +37,25 @@ final class ResentChips {
           .orElse(body);
     }
 
+    /** Whether nothing of the older one can count beside it. */
     boolean replaces(Request older) {
-      return older.sent.chips().isEmpty()
-          ? sent.chips().isEmpty()
-          : sent.chips().containsAll(older.sent.chips());
+      return (watcher().isPresent() && watcher().equals(older.watcher()))
+          || (sent.chips().isEmpty() == older.sent.chips().isEmpty()
+              && withRows().containsAll(older.withRows())
+              && body.covers().containsAll(older.body.covers())
+              && withOutlines().containsAll(older.withOutlines()));
+    }
+
+    private Optional<Long> watcher() {
+      return sent.offer().map(ChipRequests.ChipOffer::watcher);
+    }
+
+    private List<Integer> withRows() {
+      return body.rows().stream().map(ChipRows::chip).toList();
+    }
+
+    private List<Integer> withOutlines() {
+      return body.coverage().outlines().chips().stream().map(Coverage.Chip::chip).toList();
     }
   }
 

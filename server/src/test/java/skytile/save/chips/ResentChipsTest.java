@@ -18,6 +18,7 @@ import skytile.exposure.Band;
 import skytile.exposure.ChipRows;
 import skytile.exposure.Chips;
 import skytile.exposure.ContentHash;
+import skytile.exposure.Coverage;
 import skytile.exposure.DeclaredCamera;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
@@ -30,6 +31,7 @@ import skytile.save.chips.ChipRequests.ChipBody;
 import skytile.save.chips.ChipRequests.ChipHeading;
 import skytile.save.chips.ChipRequests.EarlierReading;
 import skytile.save.ledger.Terms;
+import skytile.sky.Position;
 
 /** Chips that come with a receipt are saved as they were, whatever cameras the survey has had. */
 class ResentChipsTest {
@@ -79,6 +81,24 @@ class ResentChipsTest {
 
   static List<String> lostCameras() {
     return List.of("5-6", "2-199", "0,5-6,255");
+  }
+
+  @Test
+  void coveragesThatCameApartAreAllReadUnderTheEarlierUnits() {
+    List<ChipRows> rows = List.of(body(0, 1).rows().getFirst(), body(1, 1).rows().getFirst());
+    GivenCoverage both = coverage(0, 1).coverage().plus(coverage(1, 1).coverage(), List.of());
+    Exposure saved = Assembly.join(HEADING, rows, both, Exposure.MAX_DETECTIONS).exposure();
+    var receipt =
+        Optional.of(UploadReceipt.of(ExposureRecord.of(saved, 2), HistoryDigest.origin(2)));
+    Terms terms = new Terms(List.of(), receipt, Optional.empty());
+    var alone =
+        new ChipHeading(HEADING, 7, false, terms, List.of(), Optional.empty(), Optional.empty());
+    for (int chip : List.of(0, 1)) {
+      gathering.add(
+          alone, coverage(chip, 1000).with(List.of(new EarlierReading("", coverage(chip, 1)))), 0);
+      add(chip, receipt, body(chip, 1000).with(List.of(new EarlierReading("", body(chip, 1)))));
+    }
+    assertThat(after(Duration.ofSeconds(2), List.of())).contains(ContentHash.of(saved));
   }
 
   @Test
@@ -144,6 +164,17 @@ class ResentChipsTest {
     one.flux()[0] = flux;
     return new ChipBody(
         ChipRows.of(one, Chips.setOf(List.of(chip))), GivenCoverage.NONE, List.of(), false);
+  }
+
+  private static ChipBody coverage(int chip, float depth) {
+    List<Position> corners =
+        List.of(new Position(0, 0), new Position(1, 0), new Position(1, 1), new Position(0, 1));
+    Coverage outline = Coverage.of(List.of(new Coverage.Chip(chip, depth, corners)));
+    return new ChipBody(
+        List.of(),
+        new GivenCoverage(outline, List.of(), List.of()),
+        Chips.all().stream().boxed().toList(),
+        true);
   }
 
   private static ChipHeading sent(int chip, Optional<UploadReceipt> receipt) {
