@@ -17,4 +17,6 @@ Units cannot be guessed, so the operator must repeat them. The watcher's log cou
 
 **Skips.** A receipt's past names every earlier exposure. If that is all that is saved, the ids between were given up, so the leader takes the resend without the lost `skip`. It decides this before it logs, as it does for a skip, so no rule of the log changes. A skip of the resent id itself still refuses it, since that is an operator's order.
 
-**What stays.** If a sender had only some chips, and 5.0.0 wrote its log, it does not know their units, and tries today's. State the earlier ones for the time being.
+**Turns.** A watcher with only some chips cannot hold them against the receipt, and its log may leave two things open: the units, if 5.0.0 wrote it, and whether a manifest that was never acknowledged came late or was brought over from a dead sender. Dropping such a manifest always would break the second case. Moving on at each 409 fails twice: chips that fill no camera get none, and a restart puts one watcher out of step for good. Sending every reading would need a new request. So the time of day chooses, in turns of 15 s, and all watchers try the same way at once. A wrong way can only wait or be refused.
+
+**What stays.** 5.0.0 could join chips that were read under two statements of units, if `units` ran while they waited. No search tries such a mixture: state each chip's unit in its header.

@@ -24,13 +24,28 @@ record Delivery(Staged staged, Numbering plan, UnitsHistory units) implements Cl
    * Where they are to go.
    *
    * @param client none for a cluster that has no exposure yet
+   * @param turn which of the ways in which lost chips may have been sent is tried now
    */
   record Destination(
       Optional<Client> client,
       long lastSaved,
       SurveyColumns columns,
       SurveyCamera camera,
-      Receipts receipts) {
+      Receipts receipts,
+      long turn) {
+    Destination(
+        Optional<Client> client,
+        long lastSaved,
+        SurveyColumns columns,
+        SurveyCamera camera,
+        Receipts receipts) {
+      this(client, lastSaved, columns, camera, receipts, 0);
+    }
+
+    Destination inTurn(long now) {
+      return new Destination(client, lastSaved, columns, camera, receipts, now);
+    }
+
     static Destination of(Client client, long lastSaved, SurveyColumns columns, Receipts receipts)
         throws InterruptedException {
       return new Destination(

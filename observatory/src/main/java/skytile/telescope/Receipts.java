@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static skytile.telescope.LogFile.ID;
 import static skytile.telescope.LogFile.MJD;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -67,6 +68,12 @@ public final class Receipts {
   private final NavigableMap<Long, List<Sent>> forked = new TreeMap<>();
 
   private final LongSet manifests = new LongOpenHashSet();
+
+  /** Those of exposures that were lost at a fork. */
+  private final LongSet forkedManifests = new LongOpenHashSet();
+
+  /** By id, how many the two sets have. */
+  private final Long2IntOpenHashMap manifestCounts = new Long2IntOpenHashMap();
 
   /** By the name of each entry that release 4 sent, its seal's digest if it had one of its own. */
   private final Map<String, Optional<String>> entriesOfRelease4 = new HashMap<>();
@@ -137,6 +144,8 @@ public final class Receipts {
     standing.clear();
     forked.clear();
     manifests.clear();
+    forkedManifests.clear();
+    manifestCounts.clear();
     // What another timeline got while this one was in use, as in a trial restore, was never lost.
     boolean isInUse = timelines.all().size() == 1;
     for (Run run : runs) {
@@ -200,12 +209,15 @@ public final class Receipts {
       }
     }
     LogFile.matching(lines, "manifests", ID + " (?<digests>(?:[0-9a-f]{16})++)")
-        .filter(line -> idIn(line) <= standsThrough)
-        .map(line -> line.group("digests"))
         .forEach(
-            digests -> {
+            line -> {
+              long id = idIn(line);
+              String digests = line.group("digests");
               for (int at = 0; at < digests.length(); at += 16) {
-                manifests.add(HexFormat.fromHexDigitsToLong(digests, at, at + 16));
+                remember(
+                    id,
+                    HexFormat.fromHexDigitsToLong(digests, at, at + 16),
+                    id <= standsThrough ? manifests : forkedManifests);
               }
             });
   }
@@ -337,7 +349,7 @@ public final class Receipts {
   void add(List<ExposureManifest> ofOne) {
     StringBuilder digests = new StringBuilder();
     for (ExposureManifest manifest : ofOne) {
-      if (manifests.add(manifest.digest())) {
+      if (remember(manifest.id(), manifest.digest(), manifests)) {
         digests.append(HexFormat.of().toHexDigits(manifest.digest()));
       }
     }
@@ -346,6 +358,30 @@ public final class Receipts {
       unsynced.append(
           LogFile.line(FileNames.nameOf(first.file()), first.id(), digests, "manifests"));
     }
+  }
+
+  private boolean remember(long id, long digest, LongSet among) {
+    if (!wasAcknowledged(digest)) {
+      manifestCounts.addTo(id, 1);
+    }
+    return among.add(digest);
+  }
+
+  private boolean wasAcknowledged(long digest) {
+    return manifests.contains(digest) || forkedManifests.contains(digest);
+  }
+
+  /** Of one id's manifests, those that were acknowledged, if all such are here, and others too. */
+  Optional<List<ExposureManifest>> acknowledgedAmong(List<ExposureManifest> ofOne) {
+    List<ExposureManifest> some =
+        ofOne.stream().filter(it -> wasAcknowledged(it.digest())).toList();
+    long count = some.stream().mapToLong(ExposureManifest::digest).distinct().count();
+    return Optional.of(some)
+        .filter(
+            _ ->
+                count > 0
+                    && some.size() < ofOne.size()
+                    && count == manifestCounts.get(ofOne.getFirst().id()));
   }
 
   boolean hasManifest(long digest) {

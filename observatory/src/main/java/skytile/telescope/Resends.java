@@ -1,7 +1,8 @@
 package skytile.telescope;
 
 import java.io.IOException;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -139,11 +140,14 @@ record Resends(Staged staged, Numbering plan, Destination to) {
     group.isAPart = group.comesByChip() && saved.receipt().isPresent();
     // Only a log of release 5.0 names no units for chips.
     List<SurveyUnits> likely =
-        stated.stream().sorted(Comparator.comparing(it -> !it.isOfRelease50())).toList();
+        new ArrayList<>(
+            stated.stream()
+                .filter(it -> saved.units().map(it.toString()::equals).orElse(it.isOfRelease50()))
+                .toList());
+    group.isAGuess = likely.size() > 1;
+    Collections.rotate(likely, -Math.floorMod(to.turn(), Math.max(1, likely.size())));
     for (SurveyUnits units : group.isAPart ? likely : List.<SurveyUnits>of()) {
-      if (saved.units().stream().allMatch(units.toString()::equals)
-          && staged.readUnder(group, units)
-          && saved.isAt(staged.exposure(group, step.id()).mjd())) {
+      if (staged.readUnder(group, units) && saved.isAt(staged.exposure(group, step.id()).mjd())) {
         return true;
       }
     }

@@ -66,6 +66,9 @@ final class SpooledExposure {
   /** Whether it is sent as only some chips, which the cluster joins with the others. */
   boolean isAPart;
 
+  /** Whether that part may have been saved in another way, which a later turn tries. */
+  boolean isAGuess;
+
   /** The survey's own that its rows are read under. */
   List<Column> columns = List.of();
 

@@ -83,7 +83,7 @@ final class WatchedExposures {
       attendance.expect(Optional.of(id));
     }
     try {
-      return sendWhatIsSound(id, manifests, look, to);
+      return sendWhatIsSound(id, manifests, look, to.inTurn(LostManifests.turnNow()));
     } finally {
       if (hasNoMore(id, look)) {
         attendance.expect(Optional.empty());
@@ -116,8 +116,11 @@ final class WatchedExposures {
   private boolean sendWhatIsSound(
       long id, List<ExposureManifest> manifests, Object look, Destination to)
       throws IOException, InterruptedException {
-    Resends.Reader reader = (rules, isNew) -> read(manifests, look, isNew, rules, to);
-    try (Delivery delivery = Resends.read(id, settings, to, reader)) {
+    boolean mayHaveLateOnes = LostManifests.acknowledgedAmong(manifests, to).isPresent();
+    LostManifests.Reader reader =
+        some ->
+            Resends.read(id, settings, to, (rules, isNew) -> read(some, look, isNew, rules, to));
+    try (Delivery delivery = LostManifests.read(manifests, to, reader)) {
       Step step = delivery.plan().all().getFirst();
       Sender sender = new Sender(to, PATIENCE, false, settings, output);
       if (id > to.lastSaved() && !to.receipts().has(id) && to.camera().coverage()) {
@@ -138,7 +141,9 @@ final class WatchedExposures {
           closeChips();
         }
       }
-      to.receipts().add(manifests);
+      if (!mayHaveLateOnes) {
+        to.receipts().add(manifests);
+      }
       to.receipts().sync();
       say(delivery, delivery.summary("saved"), step.group().missingChips);
       return true;
@@ -269,9 +274,18 @@ final class WatchedExposures {
 
   /**
    * Takes back chips that were read under other units, columns or another camera than today's, or
-   * whose client has been closed and would never get an answer.
+   * whose client has been closed and would never get an answer, or that were a guess whose turn is
+   * over.
    */
   void keepOnlyCurrent(Client client) throws InterruptedException {
+    if (open.filter(
+            it ->
+                !it.outcome.isDone()
+                    && it.step.group().isAGuess
+                    && it.to.turn() != LostManifests.turnNow())
+        .isPresent()) {
+      closeChips();
+    }
     Optional<Destination> to = open.filter(it -> !it.outcome.isDone()).map(OpenChips::to);
     if (to.isPresent()
         && !(to.get().client().equals(Optional.of(client))
