@@ -1,15 +1,18 @@
 package skytile.telescope;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import skytile.world.FolderDisk;
 
 /**
@@ -18,6 +21,8 @@ import skytile.world.FolderDisk;
  * nothing.
  */
 record SpareLog(Path file, Path log) {
+  private static final Pattern BEFORE_A_BATCH = Pattern.compile("\n(?=\\S++ \\S++ timeline\n)");
+
   /** Gives each the lines that only the other has. Lines are only added, so sizes tell. */
   void even() throws IOException {
     long spareBytes = Files.isReadable(file) ? sizeOf(file) : 0;
@@ -27,15 +32,35 @@ record SpareLog(Path file, Path log) {
     }
     long same = Math.min(spareBytes, logBytes) == 0 ? 0 : Files.mismatch(file, log);
     if (same < spareBytes) {
-      replace(log, same < logBytes ? List.of(file, log) : List.of(file));
+      takeWhatTheLogLacks(logBytes == 0 ? "" : Files.readString(log, ISO_8859_1));
     }
     if (same < logBytes) {
       try {
-        replace(file, List.of(log));
+        replace(file, Files.readString(log, ISO_8859_1));
       } catch (IOException triedAgainWithTheNextLines) {
         // The log itself is whole.
       }
     }
+  }
+
+  /** No batch is taken twice, or senders that share the log and not the spare would double it. */
+  private void takeWhatTheLogLacks(String ofLog) throws IOException {
+    String ofSpare = Files.readString(file, ISO_8859_1);
+    Set<String> onlyInLog = batchesIn(ofLog);
+    Set<String> inSpare = batchesIn(ofSpare);
+    if (!onlyInLog.containsAll(inSpare) || ofSpare.startsWith(ofLog)) {
+      onlyInLog.removeAll(inSpare);
+      replace(
+          log, ofSpare.startsWith(ofLog) ? ofSpare : ofSpare + "\n" + String.join("\n", onlyInLog));
+    }
+  }
+
+  private static Set<String> batchesIn(String text) {
+    return BEFORE_A_BATCH
+        .splitAsStream(text)
+        .map(it -> it.strip().replaceAll("\n+", "\n"))
+        .filter(it -> !it.isEmpty())
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   void append(String text) {
@@ -55,14 +80,10 @@ record SpareLog(Path file, Path log) {
     }
   }
 
-  private static void replace(Path target, List<Path> parts) throws IOException {
+  private static void replace(Path target, String text) throws IOException {
     Path next = target.resolveSibling(target.getFileName() + ".next");
     try {
-      try (OutputStream out = Files.newOutputStream(next)) {
-        for (Path part : parts) {
-          Files.copy(part, out);
-        }
-      }
+      Files.writeString(next, text, ISO_8859_1);
       FolderDisk.sync(next);
       Files.move(next, target, ATOMIC_MOVE);
       FolderDisk.sync(FileNames.folderOf(target));
