@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import skytile.exposure.Coverage;
 import skytile.exposure.CoverageRows;
 import skytile.exposure.Detection;
@@ -161,6 +162,12 @@ final class CoverageFiles {
           }
           found.getFirst().coverage.add(chain);
         });
+  }
+
+  Stream<Path> filesOf(SpooledExposure exposure) {
+    return exposure.coverage.stream()
+        .flatMapToLong(chain -> Arrays.stream(spool.indexes(chain)).limit(1))
+        .mapToObj(index -> tables.get(spool.get(index).table()).file());
   }
 
   List<BitSet> chipsOfEach(SpooledExposure exposure) {

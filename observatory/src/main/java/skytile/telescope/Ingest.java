@@ -108,7 +108,32 @@ public final class Ingest {
             Stager asBefore = new Stager(parcel, rules);
             return Delivery.of(asBefore.guess(to.columns().all()), asBefore, to);
           };
-      return Resends.readAsBefore(settings, to, reader).orElseThrow(() -> fault);
+      Optional<Delivery> allSaved = Resends.readAsBefore(settings, to, reader);
+      return allSaved.isPresent() ? allSaved.get() : readWithNewOnes(stager, to, reader, fault);
+    }
+  }
+
+  /** Only the files of the new exposures must pass a new exposure's checks. */
+  private static Delivery readWithNewOnes(
+      Stager strict, Destination to, Resends.Reader reader, BadInput fault)
+      throws IOException, InterruptedException {
+    if (to.lastSaved() == 0 && to.receipts().lostAfter(0).isEmpty()) {
+      throw fault;
+    }
+    Delivery all;
+    try {
+      all = reader.read(strict.settings().ignoringRemarks(), false);
+    } catch (BadInput _) {
+      throw fault;
+    }
+    try {
+      List<SpooledExposure> news =
+          Resends.newsIn(all.plan(), to.receipts()).stream().map(Step::group).toList();
+      Staged.read(all.staged().parcelOf(news), strict.settings().with(to.columns().all())).close();
+      return all;
+    } catch (IOException | RuntimeException e) {
+      all.close();
+      throw e;
     }
   }
 
@@ -162,8 +187,7 @@ public final class Ingest {
                 SurveyColumns.of(client.get()),
                 Receipts.none())
             : Destination.empty(List.of(), settings.chips());
-    Stager stager = new Stager(inputs.parcel(), settings).under(to.columns().units());
-    try (Delivery delivery = Delivery.of(stager.guess(to.columns().all()), stager, to)) {
+    try (Delivery delivery = read(inputs.parcel(), Optional.empty(), settings, to)) {
       checkOrder(delivery, inputs, settings);
       Staged staged = delivery.staged();
       delivery.reportLeftOut(output);

@@ -39,6 +39,7 @@ import skytile.world.BadInput;
  */
 final class Staged implements Closeable {
   private final Spool spool;
+  private final Parcel parcel;
   private final FileReading reading;
   private final Skipped skipped = new Skipped();
   private final Mapping mapping;
@@ -48,7 +49,9 @@ final class Staged implements Closeable {
       Spool spool, Parcel parcel, IngestSettings settings, Map<Object, List<Column>> columns) {
     this.spool = spool;
     mapping = settings.mapping();
-    earlierUnits = new EarlierUnits(earlier -> read(parcel, settings.with(earlier), columns));
+    this.parcel = parcel;
+    earlierUnits =
+        new EarlierUnits((earlier, some) -> read(parcelOf(some), settings.with(earlier), columns));
     reading = new FileReading(spool, settings, columns, skipped);
   }
 
@@ -173,6 +176,25 @@ final class Staged implements Closeable {
     return spooled.manifests.isEmpty()
         ? firstSource(spooled).file()
         : spooled.manifests.getFirst().file();
+  }
+
+  /** Its files, but for those that only other exposures than these have. */
+  Parcel parcelOf(List<SpooledExposure> some) {
+    if (some.size() == reading.groups.size()) {
+      return parcel;
+    }
+    Set<Path> ofOthers = new HashSet<>();
+    groups().stream().flatMap(this::filesOf).forEach(ofOthers::add);
+    some.stream().flatMap(this::filesOf).forEach(ofOthers::remove);
+    return new Parcel(
+        parcel.loose().stream().filter(it -> !ofOthers.contains(it)).toList(),
+        some.stream().flatMap(it -> it.manifests.stream()).toList());
+  }
+
+  private Stream<Path> filesOf(SpooledExposure spooled) {
+    return Stream.concat(
+        spooled.tables.stream().map(it -> reading.sources.get(it).file()),
+        reading.coverage.filesOf(spooled));
   }
 
   /** The folders that hold an exposure in several files. */

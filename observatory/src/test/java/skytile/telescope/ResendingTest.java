@@ -12,8 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,6 +34,50 @@ class ResendingTest extends WatchedInbox {
 
   private List<ContentHash> hashes() {
     return rig.saved.values().stream().map(ContentHash::of).toList();
+  }
+
+  @Test
+  void inAFolderOnlyTheNewExposuresGetTheChecksOfNewOnes() throws Exception {
+    rig.ingest(write(dir, "night/e1.csv", table(1, 1, 0)));
+    write(dir, "night/e1.csv", "# ZP = 25\n" + table(1, 1, 0));
+    write(dir, "night/e2.csv", "# ZP = 25\n" + table(2, 2, 0));
+    assertThatThrownBy(() -> rig.ingest(dir.resolve("night"))).hasMessageContaining("e2.csv");
+    write(dir, "night/e2.csv", table(2, 2, 0));
+    rig.ingest(dir.resolve("night"));
+    assertThat(rig.numbers()).containsExactly(1, 2);
+  }
+
+  @Test
+  void aFolderComesBackThoughOneFileCannotBeReadUnderAnothersUnits() throws Exception {
+    rig.ingest(write(dir, "night/e1.csv", TestFiles.HEADER + "1,60001,r,150,1,1,1\n"));
+    rig.units = UnitsHistory.NONE.then(SurveyUnits.parse("ra=rad dec=rad"));
+    rig.ingest(write(dir, "night/e2.csv", table(2, 2, 0)));
+    List<ContentHash> before = hashes();
+    rig.ingest(dir.resolve("night"));
+    rig.restoreTo(0);
+    rig.ingest(dir.resolve("night"));
+    assertThat(hashes()).isEqualTo(before);
+  }
+
+  @Test
+  void sendersWithASpareEachKeepEveryBatchOfTheirSharedLogOnce() throws Exception {
+    Path shared = dir.resolve("shared");
+    List<LogFile> logs =
+        Stream.of("a", "b")
+            .map(it -> new LogFile(shared, Optional.of(new SpareLog(dir.resolve(it), shared))))
+            .toList();
+    Random random = new Random(1);
+    for (int batch = 100; batch < 120; batch++) {
+      logs.get(random.nextInt(2)).append("s t timeline\nbatch" + batch + "x".repeat(batch));
+      if (batch % 7 == 0) {
+        Files.delete(shared);
+      }
+    }
+    logs.getFirst().open();
+    assertThat(logs.getLast().open())
+        .filteredOn(it -> it.startsWith("batch"))
+        .hasSize(20)
+        .doesNotHaveDuplicates();
   }
 
   @Test
