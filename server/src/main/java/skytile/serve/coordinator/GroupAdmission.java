@@ -1,6 +1,7 @@
 package skytile.serve.coordinator;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +10,8 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import skytile.limit.BytePace;
 import skytile.publish.topic.FutureWaits;
@@ -34,6 +37,9 @@ public final class GroupAdmission {
 
   /** For the members of a group that had none when its login became full. */
   private static final int MEMBERS_SLACK_BYTES = 4 << 10;
+
+  /** What is stored of a partition that the coordinator has assigned. */
+  private static final int ASSIGNED_BYTES = 12;
 
   /** What a request costs beside its bytes. */
   private static final int OVERHEAD_BYTES = 512;
@@ -66,6 +72,16 @@ public final class GroupAdmission {
     long joiningBytes;
 
     long usedNanos;
+
+    /** The longest list of the topics that one of its patterns has matched. */
+    Optional<Entry> matches = Optional.empty();
+
+    void noteMatches(Entry next) {
+      if (matches.stream()
+          .allMatch(it -> Arrays.equals(it.key(), next.key()) || it.bytes() < next.bytes())) {
+        matches = Optional.of(next).filter(it -> it.value().isPresent());
+      }
+    }
   }
 
   private static final class Account {
@@ -119,6 +135,31 @@ public final class GroupAdmission {
     await(group, Paces::writes, requestBytes);
   }
 
+  /**
+   * For any heartbeat of the new protocol, since the coordinator may then store an assignment that
+   * is far larger than the request. It throws the client's answer.
+   *
+   * @param named the topics that the request subscribes to
+   * @param partitions how many a topic has
+   */
+  public void admitAssignment(String group, List<String> named, ToIntFunction<String> partitions) {
+    Stream<String> matched =
+        matchesOf(group).map(GroupEntries::matchesOf).stream().flatMap(List::stream);
+    long assigned = Stream.concat(named.stream(), matched).distinct().mapToInt(partitions).sum();
+    requireRoomToReach(group, assigned * ASSIGNED_BYTES);
+  }
+
+  private synchronized Optional<Entry> matchesOf(String group) {
+    return find(group).flatMap(it -> it.matches);
+  }
+
+  private synchronized void requireRoomToReach(String group, long bytes) {
+    long growth = bytes - find(group).map(it -> it.bytes).orElse(0L);
+    if (growth > 0) {
+      requireRoomForMembers(group, (int) growth);
+    }
+  }
+
   /** The same for a commit that writes so many bytes, of which so many are new to the store. */
   void admitCommit(String group, long writtenBytes, long growth) {
     requireRoomForOffsets(group, growth);
@@ -138,6 +179,9 @@ public final class GroupAdmission {
     stored.usedNanos = nanoTime.getAsLong();
     stored.bytes += growth;
     stored.joiningBytes = GroupEntries.isOffset(entry) ? stored.joiningBytes : 0;
+    if (GroupEntries.isMatches(entry)) {
+      stored.noteMatches(entry);
+    }
     account.bytes += growth;
     if (account.bytes <= account.cap.bytes()) {
       stored.keptBytes = stored.bytes;
