@@ -15,6 +15,7 @@ import skytile.exposure.Assembly;
 import skytile.exposure.Coverage;
 import skytile.exposure.Heading;
 import skytile.table.ExposureStamp;
+import skytile.table.Mapping;
 import skytile.table.UnitsHistory;
 import skytile.table.input.ExposureWriter;
 import skytile.table.input.UploadReader;
@@ -36,7 +37,10 @@ final class LoneCoverage implements AutoCloseable {
   private record Basis(ExposureStamp stamp, Object look, Client client, UnitsHistory units) {}
 
   private record Request(
-      List<ExposureManifest> manifests, Upload upload, FutureTask<Outcome> outcome) {}
+      List<ExposureManifest> manifests,
+      Mapping mapping,
+      Upload upload,
+      FutureTask<Outcome> outcome) {}
 
   private final IngestSettings settings;
   private final Attendance attendance;
@@ -76,9 +80,10 @@ final class LoneCoverage implements AutoCloseable {
     close();
     basis = Optional.of(now);
     triedNanos = System.nanoTime();
+    Mapping mapping = mappingFor(now, receipts);
     Optional<Coverage> coverage;
     try {
-      coverage = read(stamp, own, settings.with(now.units.applyTo(settings.mapping())));
+      coverage = read(stamp, own, settings.with(mapping));
     } catch (BadInput fault) {
       report.holdsAt(own.getFirst().file(), String.valueOf(fault.getMessage()));
       return;
@@ -94,8 +99,17 @@ final class LoneCoverage implements AutoCloseable {
       Upload upload = attendance.offer(receipts.attach(alone, own.getFirst().previous()), client);
       FutureTask<Outcome> outcome = new FutureTask<>(() -> client.save(upload, PATIENCE));
       Thread.ofVirtual().name("coverage").start(outcome);
-      open = Optional.of(new Request(own, upload, outcome));
+      open = Optional.of(new Request(own, mapping, upload, outcome));
     }
+  }
+
+  /** A lost exposure's coverage is read under the units that it was saved under. */
+  private Mapping mappingFor(Basis now, Receipts receipts) {
+    Optional<String> saved = receipts.of(now.stamp.id(), now.stamp.mjd()).flatMap(Sent::units);
+    return now.units.resendMappings(settings.mapping()).stream()
+        .filter(it -> saved.equals(Optional.of(it.surveyUnits().toString())))
+        .findFirst()
+        .orElse(now.units.applyTo(settings.mapping()));
   }
 
   private static List<ExposureManifest> withoutChips(List<ExposureManifest> manifests) {
@@ -148,7 +162,11 @@ final class LoneCoverage implements AutoCloseable {
     try {
       switch (request.outcome.get()) {
         case Outcome.Saved saved -> {
-          receipts.add(FileNames.nameOf(file), request.upload, saved);
+          receipts.add(
+              FileNames.nameOf(file),
+              request.upload,
+              saved,
+              Optional.of(request.mapping.surveyUnits().toString()));
           receipts.add(request.manifests);
           receipts.sync();
           output.result(

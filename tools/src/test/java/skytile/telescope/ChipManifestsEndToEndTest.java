@@ -292,6 +292,7 @@ class ChipManifestsEndToEndTest {
     cluster.reboot(0);
     Folders.copy(dir.resolve("old"), cluster.dataDir(0));
     cluster.restart(0);
+    succeeds("units", "flux=uJy", "--dir", home);
     restartWatcher();
     CompletableFuture<Outcome> again = sendElsewhere(1, receipt, 0, 1, 2);
     watchUntil("it is back", again::isDone);
