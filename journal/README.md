@@ -232,6 +232,13 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [A node that is behind](a-node-that-is-behind.md) | The leader holds each report against what was due, and fitness to lead is only advice |
 | [Editions and receipts](editions-and-receipts.md) | The ledger fixes an exposure's recipe, riders and past as it is saved, a receipt names them, and losses are logged |
 | [Stated units](stated-units.md) | Units are stated or default. Text is never interpreted, and only scanned for words that make a default unsafe |
+| [A deadline that asks before it gives up](roll-call.md) | The leader calls a roll when the time is up, so every fault holds the deadline by doing nothing |
+| [A resend depends on its receipt alone](resend-by-receipt.md) | A resend is tried under each camera and statement of units that it may have had, and its receipt picks one |
+| [After a fork, a number proves nothing](numbers-after-a-fork.md) | Every place that compares by a number, and the one class that compares by content |
+| [Kafka's offsets without a clock](kafka-offsets-without-a-clock.md) | Ranges are drawn, fit a double, and a fetch past the end is refused |
+| [Kafka's commits at a fork](commits-at-a-fork.md) | The founding entry carries them, and a forgotten group gets a stand-in that suits both reset policies |
+| [Claims and plain remarks](claims-and-plain-remarks.md) | The survey's statement settles only what a file leaves open, and a remark on a default must be plain |
+| [What subscribers hold](subscribers-memory.md) | All that a connection, partition, stream or answer holds, and where it is counted |
 | [Timelines](timelines.md) | Each restore, promotion and `go-on` draws a random id, in place of the record of losses |
 | [Unclear input](unclear-input.md) | Input is used whole or refused, by one mechanism each for bodies, options, Python's arguments, remarks and further tables |
 | [What a stranger's bytes can turn into](what-strangers-can-cost.md) | Every public route and parser, with its bound and its test |
