@@ -42,6 +42,19 @@ A second set of 84 headers and remarks was then tried. Under the default, 3 of i
 
 **Wrong guesses.** `added` and `second` looked plain, until `100 added to flux` and `flux per second`. Descriptions were first to be scanned with all other text, but then another column's `flux in ADU` contradicts the survey.
 
+## A blind test
+
+An independent tester then wrote remarks without seeing the vocabulary.
+
+| wrong, of 40 | 5.0.0 | as tested | after [the next fixes](bugs/plain-contradictions-still-pass.md) |
+| --- | --- | --- | --- |
+| harmless, refused under the default | 0 | 9 | 9 |
+| harmless, refused under a statement | 0 | 0 | 0 |
+| evasive, passed over under the default | 17 | 6 | 3 |
+| evasive, passed over under a statement | 40 | 18 | 13 |
+
+Those fixes were made with the remarks in view, so the last column is not blind.
+
 ## Resends
 
 New refusals do not apply to a resend, as before. But four fixes change values: own columns of flux, a manifest's time, our own CSV, and blank FITS integers.

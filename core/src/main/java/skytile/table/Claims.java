@@ -36,7 +36,8 @@ final class Claims {
 
   private static final Pattern FLUX_UNIT =
       Pattern.compile(
-          "(?i)(?:(?<link>(?:^|\\bin|\\bof|[(\\[:=]|units?) *+)?(?<![\\p{L}0-9.])(?<factor>"
+          "(?i)(?:(?<link>(?:^|\\bin|\\bof|[(\\[:=]|units?|corresponds? to|equals?)"
+              + " *+)?(?<![\\p{L}0-9.])(?<factor>"
               + Clause.NUMBER
               + ") *+)?(?<!\\p{L})(?<unit>(?:(?:nano|micro|milli|kilo|mega)[-_ ])?\\p{L}{0,12}"
               + "(?:jy|jansk|mgy|magg(?:y|ies))\\p{L}*+)");
@@ -50,7 +51,14 @@ final class Claims {
   private static final Pattern OF_A_DISTANCE =
       Pattern.compile("(?i)err|uncert|offset|precis|accura|resid|rms|separ|match|radius|motion");
 
-  private static final Pattern DEC = Pattern.compile("(?i)dec(?!imal)|coord|position|angles");
+  private static final Pattern DEC = Pattern.compile("(?i)dec(?!imal)");
+  private static final String RA = "(?i)(?<!\\p{L})(?:r\\.?a|ascensions?)(?!\\p{L})";
+  private static final Pattern NAMES_RA = Pattern.compile(RA);
+  private static final Pattern ENDS_IN_RA = Pattern.compile(RA + " *+$");
+  private static final Pattern IN_HOURS =
+      Pattern.compile("(?i)(?<!\\p{L})(?:hh?|hrs?|hours?|hourangle|hms|sexagesimal)(?!\\p{L})");
+  private static final Pattern COLUMN_NUMBERS =
+      Pattern.compile("(?i)\\bcolumns? [0-9]++(?:(?: and |-)[0-9]++)?");
   private static final Pattern MAGNITUDE_FORMULA = Pattern.compile("2\\.5[ *]*+log");
   private static final Pattern FORMER_UNIT =
       Pattern.compile("(?i)(?<!be |not |yet )\\b(?:converted|calibrated) from [^\\s)]++");
@@ -98,12 +106,16 @@ final class Claims {
    */
   void add(String text, boolean isADescription) {
     Set<Field> last = ANY;
+    boolean followsRa = false;
     for (String words : (Iterable<String>) Clause.BETWEEN.splitAsStream(text)::iterator) {
       Clause clause = new Clause(words);
       Set<Field> named = clause.subjects();
       Reading reading =
           new Reading(
-              FORMER_UNIT.matcher(words).replaceAll(""), !named.isEmpty() || isADescription);
+              FORMER_UNIT.matcher(words).replaceAll(""),
+              !named.isEmpty() || isADescription,
+              followsRa);
+      followsRa = ENDS_IN_RA.matcher(words).find();
       boolean isBare = named.isEmpty() && Clause.isFiller(reading.rest.toString());
       last = isADescription ? ANY : isBare ? last : named;
       reading.noteAbout(last);
@@ -162,7 +174,7 @@ final class Claims {
     /** The clause, with blanks in their places. */
     private final StringBuilder rest;
 
-    Reading(String text, boolean hasASubject) {
+    Reading(String text, boolean hasASubject, boolean followsRa) {
       this.text = text;
       rest = new StringBuilder(text);
       for (Matcher unit = FLUX_UNIT.matcher(text); unit.find(); ) {
@@ -170,6 +182,9 @@ final class Claims {
         if (unit.group("factor") == null || unit.group("link") != null) {
           take(Doubt.FLUX_UNIT, nanojanskys(unit), unit.start(), unit.end());
         }
+      }
+      if (!units.isEmpty()) {
+        COLUMN_NUMBERS.matcher(text).results().forEach(it -> blank(it.start(), it.end()));
       }
       for (Matcher scale = TAI.matcher(text); scale.find(); ) {
         take(Doubt.TIME, of(TimeScale.TAI), scale.start(), scale.end());
@@ -179,17 +194,21 @@ final class Claims {
         readZeroPoints(formula.start(), formula.end());
       }
       if (hasASubject && !OF_A_DISTANCE.matcher(text).find()) {
-        readAngles();
+        readAngles(followsRa);
       }
       FileText.findWords(text, (doubt, _, from, to) -> readWord(doubt, from, to));
     }
 
-    private void readAngles() {
+    /** A dec is in degrees beside an ra in hours too. */
+    private void readAngles(boolean followsRa) {
+      boolean areDegreesOfDec =
+          IN_HOURS.matcher(text).find()
+              || (DEC.matcher(text).find() && !followsRa && !NAMES_RA.matcher(text).find());
       for (Matcher unit = ANGLE.matcher(text); unit.find(); ) {
         double degrees =
             Objects.requireNonNullElse(Units.scale(Field.RA, unit.group(1)), UNREADABLE);
-        // A dec is in degrees beside an ra in hours too.
-        if (degrees != 1 || !DEC.matcher(text).find()) {
+        boolean isInDecsName = text.regionMatches(true, unit.start() - 3, "dec_", 0, 4);
+        if (degrees != 1 || !(areDegreesOfDec || isInDecsName)) {
           take(Doubt.ANGLE, degrees, unit.start(1), unit.end(1));
         }
       }

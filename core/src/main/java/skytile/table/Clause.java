@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 final class Clause {
   /** What has fluxes, angles and times of its own, as in "sky flux". */
   private static final String OTHER_THINGS =
-      "sky|background|depth|limits?|limiting|threshold|saturation|template|reference|science|gain"
+      "sky|background|depth|limits?|limiting|threshold|saturation|template|reference|gain"
           + "|noise|seeing|pointing|telescope|boresight|moon|sun|proper|pm|motion|start|creation|exposure";
 
   static final Pattern BETWEEN =
@@ -34,7 +34,7 @@ final class Clause {
 
   private static final Pattern OF_FLUX =
       Pattern.compile(
-          FLUX + "|fluxunits?|flx|fluss|flujos?|bunit|photometry|brightness(es)?|(mag|phot)sys");
+          FLUX + "|f(lux)?units?|flx|fluss|flujos?|bunit|photometry|brightness(es)?|(mag|phot)sys");
 
   private static final Pattern OF_PLACE =
       Pattern.compile(
@@ -48,6 +48,7 @@ final class Clause {
   private static final Pattern FILLER =
       Pattern.compile(
           "in|en|einheit|on|is|are|all|the|a|of|as|not|given|values?|everything|data|units?|system|frame|scale"
+              + "|both|measurements?|photometric|have|has|been|were|was|by"
               + "|errors?|epoch|time|sys|ab|notes?|nb|comments?|history|about|description|doc|meta|keywords|[=/]");
 
   /** As in a FITS card, where the key says what the rest is about. */
@@ -77,6 +78,9 @@ final class Clause {
               + "[ (]*+(?!1(?![0-9.e]))[0-9]"
               + "|[0-9] *+(?:[*×]|x |times) *+"
               + NAME
+              + "|"
+              + NAME
+              + " *+(?:is|[=:]) *+(?:ref(?:erence)?|template) *+(?:-|minus) *+sci"
               + "|\\b(?:ten|hundred|thousand|million) times"
               + "|\\bmjd *+[-+] *+[0-9]{1,7}(?![-0-9])"
               + "|^\\W*+(?:log|ln|sqrt|asinh)[0-9]*+[ (]++"

@@ -26,6 +26,11 @@ public final class Conversion {
   private static final Pattern J2000 = Pattern.compile("J?2000(\\.0*)?");
   private static final Pattern ON_EARTH = Pattern.compile("(TOP|GEO|LOCAL|UNKNOWN).*");
 
+  /** As units these are plain, though prose has them in other senses. */
+  private static final Pattern SHORT_FLUX_UNIT =
+      Pattern.compile(
+          "(?i)(?<!\\p{L})(count|cnts?|ph|phot|photon|ab|st|e|el|elec|w|mw)(?![\\p{L}0-9]|[-+][0-9])");
+
   private double scale = 1;
   private double offsetDays;
   private TimeScale timeScale = TimeScale.TAI;
@@ -129,7 +134,8 @@ public final class Conversion {
     FileText words = new FileText();
     words.add(unit.value());
     return declared.name().matches("(?i).*flux.*")
-        && (words.findings().containsKey(Doubt.FLUX_UNIT)
+        && (SHORT_FLUX_UNIT.matcher(unit.value()).find()
+            || words.findings().containsKey(Doubt.FLUX_UNIT)
             || words.findings().containsKey(Doubt.MAGNITUDES));
   }
 

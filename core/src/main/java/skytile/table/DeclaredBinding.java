@@ -2,11 +2,13 @@ package skytile.table;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.commons.lang3.StringUtils;
 import skytile.exposure.Column;
 import skytile.world.BadInput;
 
@@ -38,31 +40,57 @@ record DeclaredBinding(List<DeclaredColumn> found, int[] columnOfSlot) {
         IntStream.range(0, all.size())
             .boxed()
             .collect(Collectors.groupingBy(at -> ColumnNames.key(all.get(at).name())));
-    IntArrayList slots = new IntArrayList(ofFields);
-    List<DeclaredColumn> found = new ArrayList<>();
-    Map<Integer, Column> taken = new HashMap<>();
+    boolean converts = !mapping.surveyUnits().isOfRelease50();
+    boolean isStrict = converts && mapping.heedsRemarks();
+    Map<Integer, Integer> numberAt = new LinkedHashMap<>();
     for (int number : Column.inRowOrder(declared)) {
       Column wanted = declared.get(number);
       int at = find(all, byKey, "", wanted, declared);
       at = at == Row.ABSENT ? find(all, byKey, nesting, wanted, declared) : at;
-      if (at != Row.ABSENT) {
-        Table.Column source = all.get(at);
-        Column rival = taken.put(at, wanted);
-        if (rival != null) {
-          throw new BadInput(
-              "the column %s could be %s or %s; spell it as it was declared"
-                  .formatted(Row.quote(source.title()), rival.name(), wanted.name()));
-        }
-        int slot = slotOf(at, slots);
-        int mask = slotOf(titles.indexOf(source.title() + ".mask"), slots);
-        Conversion conversion =
-            mapping.surveyUnits().isOfRelease50()
-                ? Conversion.asStored(source)
-                : Conversion.ofOwn(source, wanted, mapping.heedsRemarks());
-        found.add(new DeclaredColumn(number, wanted, source.name(), slot, mask, conversion));
+      Integer rival = at == Row.ABSENT ? null : numberAt.put(at, number);
+      if (rival != null) {
+        throw new BadInput(
+            "the column %s could be %s or %s; spell it as it was declared"
+                .formatted(Row.quote(titles.get(at)), declared.get(rival).name(), wanted.name()));
+      } else if (at == Row.ABSENT && isStrict) {
+        refuseNestedBrackets(all, wanted);
       }
     }
+    List<Table.Column> asWritten = numberAt.keySet().stream().map(all::get).toList();
+    Map<Integer, Table.Column> sources = new LinkedHashMap<>();
+    numberAt.forEach(
+        (at, _) -> sources.put(at, OwnFluxes.withUnitOfItsFlux(all.get(at), asWritten)));
+    IntArrayList slots = new IntArrayList(ofFields);
+    List<DeclaredColumn> found = new ArrayList<>();
+    numberAt.forEach(
+        (at, number) -> {
+          Column wanted = declared.get(number);
+          Table.Column source = Objects.requireNonNull(sources.get(at));
+          int slot = slotOf(at, slots);
+          int mask = slotOf(titles.indexOf(source.title() + ".mask"), slots);
+          Conversion conversion =
+              converts ? Conversion.ofOwn(source, wanted, isStrict) : Conversion.asStored(source);
+          if (isStrict && conversion.isScaled()) {
+            OwnFluxes.requireUnitOfPartners(source, sources.values());
+          }
+          found.add(new DeclaredColumn(number, wanted, source.name(), slot, mask, conversion));
+        });
     return new DeclaredBinding(found, slots.toIntArray());
+  }
+
+  /** A title such as "templateFlux[mag(AB)]" is all name, so its values would be passed over. */
+  private static void refuseNestedBrackets(List<Table.Column> all, Column wanted) {
+    for (Table.Column column : all) {
+      String name = column.name();
+      int bracket = StringUtils.indexOfAny(name, '[', '(');
+      if (bracket > 0
+          && StringUtils.indexOfAny(name.substring(bracket + 1), '[', '(') >= 0
+          && ColumnNames.key(name.substring(0, bracket)).equals(ColumnNames.key(wanted.name()))) {
+        throw new BadInput(
+            "column %s has brackets within its unit, which are not read; write %s[UNIT]"
+                .formatted(Row.quote(column.title()), wanted.name()));
+      }
+    }
   }
 
   /** For a catalogue, which keeps the columns with these numbers in their own units. */

@@ -57,8 +57,10 @@ public record DeclaredColumn(
       return row.integer(slot);
     } else if (row.isText(slot) && row.text(slot).matches("(?i)true|false")) {
       return truth(row);
-    } else if (row.isPastALong(slot)) {
-      throw new BadInput("it is a whole number of 2^63 or more, which would lose digits");
+    } else if (row.losesDigits(slot)) {
+      throw new BadInput(
+          "it is a whole number of 2^63 or more, or a large one with a decimal point, which would"
+              + " lose digits");
     }
     double value = real(row);
     boolean isWhole =

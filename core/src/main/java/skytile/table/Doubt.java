@@ -38,7 +38,8 @@ public enum Doubt {
       frame apparent, system apparent, cirs, tete, teme, gcrs, altaz, galactic, supergalactic,
       *ecliptic, pixel coordinates, frame gal, system gal, sys gal, polar distance, colatitude,
       co latitude, are offsets, as offsets, dec offsets from the, dec relative to the,
-      positions of date, coordinates of date, topocentric apparent\
+      positions of date, coordinates of date, topocentric apparent, ra in pixels, dec in pixels,
+      coordinates are apparent, positions are apparent\
       """),
   EQUINOX(Field.RA, "ICRS", "*equinox*", 2000),
   FLUX_UNIT(

@@ -139,16 +139,33 @@ public final class FileText {
       return;
     }
     String outer = column;
-    try (JsonParser json = JSON.createParser(value)) {
-      addJson(key, json);
+    try (JsonParser ahead = JSON.createParser(value);
+        JsonParser json = JSON.createParser(value)) {
+      addJson(key, json, namesOfObjects(ahead));
     } catch (IOException notJson) {
       column = outer;
       add(key + ": " + value);
     }
   }
 
+  /** By the offsets at which they begin. An object's name may follow what describes it. */
+  private static Map<Long, String> namesOfObjects(JsonParser json) throws IOException {
+    Map<Long, String> names = new HashMap<>();
+    Deque<Long> starts = new ArrayDeque<>();
+    for (JsonToken token; (token = json.nextToken()) != null; ) {
+      if (token == JsonToken.START_OBJECT) {
+        starts.push(json.currentTokenLocation().getCharOffset());
+      } else if (token == JsonToken.END_OBJECT) {
+        starts.pop();
+      } else if (token.isScalarValue() && "name".equals(json.currentName())) {
+        names.put(starts.element(), json.getText());
+      }
+    }
+    return names;
+  }
+
   /** Each value is given with its key. Avro, pandas and Spark list the columns here once more. */
-  private void addJson(String name, JsonParser json) throws IOException {
+  private void addJson(String name, JsonParser json, Map<Long, String> names) throws IOException {
     int depth = 0;
     int columnsDepth = Integer.MAX_VALUE;
     String key = Row.shortened(name);
@@ -163,6 +180,9 @@ public final class FileText {
           columnsDepth = Math.min(columnsDepth, depth);
         }
         add(key);
+        if (depth >= columnsDepth) {
+          column = names.getOrDefault(json.currentTokenLocation().getCharOffset(), column);
+        }
       } else if (token.isStructEnd()) {
         columnsDepth = depth-- == columnsDepth ? Integer.MAX_VALUE : columnsDepth;
         key = "";
@@ -171,8 +191,6 @@ public final class FileText {
         add(key + ": " + json.getText());
       } else if (key.startsWith("unit")) {
         addTitle(json.getText());
-      } else if (key.equals("name")) {
-        column = json.getText();
       }
     }
   }

@@ -1,6 +1,7 @@
 package skytile.table;
 
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -45,7 +46,7 @@ public final class Row {
   private final double[] nearestDoubles;
   private final float[] nearestFloats;
   private final boolean[] isRoundedToWhole;
-  private final boolean[] isPastALong;
+  private final boolean[] losesDigits;
   private final boolean[] feedsDeclared;
   private final String[] texts;
   private int textSlot = ABSENT;
@@ -74,7 +75,7 @@ public final class Row {
     nearestDoubles = new double[kinds.length];
     nearestFloats = new float[kinds.length];
     isRoundedToWhole = new boolean[kinds.length];
-    isPastALong = new boolean[kinds.length];
+    losesDigits = new boolean[kinds.length];
     feedsDeclared = new boolean[kinds.length];
     texts = new String[kinds.length];
   }
@@ -147,9 +148,9 @@ public final class Row {
     return kinds[slot] == Kind.REAL && isRoundedToWhole[slot];
   }
 
-  /** Whether the cell is written as a whole number, but is a real since no long holds it. */
-  boolean isPastALong(int slot) {
-    return kinds[slot] == Kind.REAL && isPastALong[slot];
+  /** Whether the cell is a whole number that is held as a real, for its size or its point. */
+  boolean losesDigits(int slot) {
+    return kinds[slot] == Kind.REAL && losesDigits[slot];
   }
 
   /** The cell as a whole number, which may be written as 7.0. */
@@ -314,7 +315,7 @@ public final class Row {
     nearestDoubles[slot] = value;
     nearestFloats[slot] = (float) value;
     isRoundedToWhole[slot] = false;
-    isPastALong[slot] = false;
+    losesDigits[slot] = false;
   }
 
   /** Gives a field another rounding of the real that was parsed. */
@@ -399,12 +400,24 @@ public final class Row {
       if (feedsDeclared[slot]) {
         nearestFloats[slot] = Rounding.nearestFloat(value, chars, offset, length);
         isRoundedToWhole[slot] = Rounding.hidesFraction(value, chars, offset, length);
+        losesDigits[slot] = losesDigits(value, chars, offset, length);
       }
       // A declared column may hold an infinity, so a number that is too large must not become one.
       return !isDeclared(slot) || Double.isFinite(reals[slot]);
     } catch (NumberFormatException notANumber) {
       return false;
     }
+  }
+
+  /** Whether this is a whole number, written down to its last digit, that the double is not. */
+  private static boolean losesDigits(double value, char[] chars, int offset, int length) {
+    if (Math.abs(value) < EXACT_INTEGERS || Double.isInfinite(value)) {
+      return false;
+    }
+    BigDecimal written = new BigDecimal(new String(chars, offset, length).trim());
+    return written.scale() >= 0
+        && written.stripTrailingZeros().scale() <= 0
+        && written.compareTo(new BigDecimal(value)) != 0;
   }
 
   /** Keeps sexagesimal angles from the parser, whose refusals are slow, and hexadecimal numbers. */
@@ -428,7 +441,7 @@ public final class Row {
     } else if (fitsLong(text)) {
       setWhole(slot, Long.parseLong(text), text.startsWith("-"));
     } else if (parseReal(slot, text.toCharArray(), 0, text.length())) {
-      isPastALong[slot] = text.chars().skip(1).allMatch(Row::isDigit);
+      losesDigits[slot] |= text.chars().skip(1).allMatch(Row::isDigit);
     } else {
       kinds[slot] = Kind.TEXT;
       texts[slot] = text;

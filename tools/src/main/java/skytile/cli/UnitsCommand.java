@@ -45,8 +45,8 @@ final class UnitsCommand extends Subcommand implements Callable<Integer> {
     if (stated.contains("mjd=")) {
       out()
           .println(
-              "A manifest's mjd has that scale too. A time in an upload's URL, in --mjd or in a"
-                  + " path is always an MJD in TAI.");
+              "A manifest's mjd has that scale too, as has seal's --mjd. A time in an upload's URL,"
+                  + " in ingest's --mjd or in a path is always an MJD in TAI.");
     }
     return 0;
   }

@@ -3,6 +3,7 @@ package skytile.table.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static skytile.table.FitsText.primary;
 import static skytile.table.input.TextPlaces.latin;
 import static skytile.table.input.TextPlaces.table;
@@ -17,9 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Column;
 import skytile.exposure.Exposure;
 import skytile.table.Binding;
@@ -30,6 +33,7 @@ import skytile.table.SurveyUnits;
 import skytile.table.Table;
 import skytile.table.UnitsHistory;
 import skytile.world.BadInput;
+import skytile.world.KnownBug;
 
 /** The survey's statement, like the default, settles only what an exposure's file leaves open. */
 class SurveyUnitsTest {
@@ -239,6 +243,10 @@ class SurveyUnitsTest {
     "sky_uJy, FLOAT, [mJy], 3000.0",
     "sky, FLOAT, [ADU], 3.0",
     "templateFlux, FLOAT, [ADU], refused",
+    "templateFlux, FLOAT, [count], refused",
+    "templateFlux, FLOAT, [ph/s], refused",
+    "templateFlux, FLOAT, [AB], refused",
+    "fluxRadius, FLOAT, [pix], 3.0",
     "templateFlux, LONG, [uJy], refused"
   })
   void anOwnColumnOfFluxesIsConvertedOrRefused(
@@ -253,12 +261,105 @@ class SurveyUnitsTest {
     assertThat(resendMappings("")).anyMatch(it -> ownValue(file, it, own) == 3);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "apFlux[uJy], apFluxErr, 50000 2000",
+    "apFlux[uJy], apFlux_error, 50000 2000",
+    "apFlux[uJy], apFluxErr[nJy], 50000 2",
+    "apFlux[uJy], seeing, 50000 2",
+    "apFlux, apFluxErr[nJy], 50 2",
+    "apFlux, apFlux_err[uJy], has no unit",
+    "apFlux[uJy], apFluxSigma, has no unit",
+    "apFlux[uJy], e_apFlux, has no unit",
+    "flux_ap[uJy], fluxerr_ap, has no unit",
+    "apFlux[mag(AB)], seeing, brackets within its unit"
+  })
+  void anOwnFluxAndItsErrorKeepOneUnit(String flux, String error, String expected) {
+    List<Column> own =
+        Stream.of(flux, error)
+            .map(title -> new Column(title.split("\\[", 2)[0], Column.Type.DOUBLE, false))
+            .toList();
+    String file =
+        "ra,dec,flux,fluxErr,%s,%s\n1,2,3,4,50,2\n"
+            .formatted(flux, error)
+            .replace("flux,fluxErr", "flux[nJy],fluxErr");
+    if (Character.isDigit(expected.charAt(0))) {
+      assertThat(ownTexts(file, Mapping.NONE, own).stream().map(Double::valueOf))
+          .isEqualTo(Stream.of(expected.split(" ", -1)).map(Double::valueOf).toList());
+    } else {
+      assertThatThrownBy(() -> ownTexts(file, Mapping.NONE, own)).hasMessageContaining(expected);
+    }
+    assertThat(resendMappings(""))
+        .anyMatch(it -> Double.parseDouble(ownTexts(file, it, own).getLast()) == 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ra and dec in degrees          | false
+          ra, dec in degrees             | false
+          coordinates in decimal degrees | false
+          dec in degrees                 | true
+          ra in hours, dec in degrees    | true
+          ra in hours and dec in degrees | true
+          columns: ra, dec_deg           | true
+          """)
+  void degreesOfBothAnglesContradictHours(String remark, boolean isTaken) {
+    if (isTaken) {
+      assertThat(read("# " + remark + "\n" + BARE, survey("ra=h"))).contains(22.5);
+    } else {
+      refused("# " + remark + "\n" + BARE, survey("ra=h"), "contradicts");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ADU, TT",
+        "ra and dec in pixels",
+        "flux is reference - science",
+        "coordinates are apparent, of date",
+        "flux and error, both in microjansky",
+        "science flux in uJy",
+        "Columns 3 and 4 are in uJy",
+        "All measurements in uJy",
+        "Photometric unit: uJy",
+        "FUNIT = 'uJy'",
+        "flux = 1 corresponds to 1 uJy",
+        "All values have been multiplied by 1000"
+      })
+  void aPlainContradictionIsRefusedWithOrWithoutAStatement(String remark) {
+    refused("# " + remark + "\n" + BARE, Mapping.NONE, "state the true unit");
+    refused("# " + remark + "\n" + BARE, survey(USUAL), "contradicts");
+  }
+
+  @Test
+  void unitsAloneContradictAStatementOfOthers() {
+    refused("# ADU, TT\n" + BARE, survey("flux=uJy mjd=UTC"), "contradicts");
+  }
+
+  @Test
+  @KnownBug(value = "plain-contradictions-still-pass", fails = "remarks that are passed over")
+  void aRemarkThatRedefinesAColumnWithNoUnitIsRefusedUnderAStatement() {
+    for (String remark : List.of("ra and dec are swapped", "flux sign is reversed")) {
+      assertThat(catchThrowable(() -> read("# " + remark + "\n" + BARE, survey(USUAL))))
+          .as("remarks that are passed over")
+          .isInstanceOf(BadInput.class);
+    }
+  }
+
   private static double ownValue(String file, Mapping mapping, List<Column> own) {
+    return Double.parseDouble(ownTexts(file, mapping, own).getFirst());
+  }
+
+  private static List<String> ownTexts(String file, Mapping mapping, List<Column> own) {
     var part = UploadReader.Part.whole(UploadFormat.CSV, ByteBuffer.wrap(file.getBytes(UTF_8)));
     Exposure exposure =
         UploadReader.read(Samples.HEADING, List.of(part), Optional.empty(), mapping.with(own), 1000)
             .whole();
-    return Double.parseDouble(ExposureWriter.ownTexts(exposure, 0, own).getFirst());
+    return ExposureWriter.ownTexts(exposure, 0, own);
   }
 
   private static List<Mapping> resendMappings(String stated) {

@@ -1,0 +1,62 @@
+package skytile.table;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import skytile.table.Declaration.Aspect;
+import skytile.table.Table.Column;
+import skytile.world.BadInput;
+
+/** Keeps a flux and its error in one unit, where both are a survey's own columns. */
+final class OwnFluxes {
+  private static final Pattern OF_AN_ERROR =
+      Pattern.compile("err(or)?|sig(ma)?|unc(ert(ainty)?)?|std(dev)?|rms|noise|i?var(iance)?");
+
+  private static final Pattern ERROR = Pattern.compile("(.+)err(or)?");
+
+  private OwnFluxes() {}
+
+  /** An error with no unit is in its flux's, as fluxErr is. */
+  static Column withUnitOfItsFlux(Column error, Collection<Column> own) {
+    Matcher name = ERROR.matcher(ColumnNames.key(error.name()));
+    if (!name.matches() || !unitsOf(error).isEmpty()) {
+      return error;
+    }
+    return own.stream()
+        .filter(flux -> ColumnNames.key(flux.name()).equals(name.group(1)))
+        .findFirst()
+        .map(flux -> error.with(unitsOf(flux)))
+        .orElse(error);
+  }
+
+  /** Throws if a column that is converted has a partner with no unit, which would not be. */
+  static void requireUnitOfPartners(Column converted, Collection<Column> own) {
+    for (Column other : own) {
+      if (unitsOf(other).isEmpty()
+          && (mayBeErrorOf(converted, other) || mayBeErrorOf(other, converted))) {
+        throw new BadInput(
+            "column %s is converted, but column %s has no unit; name its unit too"
+                .formatted(Row.quote(converted.title()), Row.quote(other.title())));
+      }
+    }
+  }
+
+  private static boolean mayBeErrorOf(Column fluxColumn, Column errorColumn) {
+    String flux = ColumnNames.key(fluxColumn.name());
+    String error = ColumnNames.key(errorColumn.name());
+    return List.of("e" + flux, "d" + flux, flux + "e").contains(error)
+        || OF_AN_ERROR
+            .matcher(error)
+            .results()
+            .map(word -> error.substring(0, word.start()) + error.substring(word.end()))
+            .anyMatch(
+                rest ->
+                    rest.matches(Pattern.quote(flux) + "(lo|hi|low|high|sys|stat)?")
+                        || rest.equals(flux.replace("flux", "")));
+  }
+
+  private static List<Declaration> unitsOf(Column column) {
+    return column.declarations().stream().filter(it -> it.aspect() == Aspect.UNIT).toList();
+  }
+}
