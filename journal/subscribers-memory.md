@@ -16,6 +16,7 @@ Five bugs of 5.0.0 had one cause: memory was taken before it was counted, or cou
 | topic | a stream that counts, and what that reads ahead | streams, and read-ahead |
 | | one recent page of its counts | dropped before the heap runs out. **Was in no limit** |
 | | the last page of its counts, up to 64 KiB | only by the 1,000 topics: 64 MiB, which is a quarter of the smallest heap |
+| consumer group | its members, offsets and assignment in the coordinator, which takes about 300 bytes for each partition assigned in the new protocol | only by what is stored: its login's limit, first, and 32 MiB in all. **An assignment passed no login's limit.** Neither follows `memory-mib`, [which is open](bugs/pattern-subscriptions-stop-coordinators.md) |
 | HTTP stream | its connection, cursor and outbox | streams |
 | | its filter and lists | filters, 384 MiB |
 | | the schema, header and encoder of its catalogues' rows | filters, first, once for equal streams. **Was in no limit** |

@@ -1,13 +1,22 @@
-# anonymous-patterns-fill-every-logins-store
+# Anonymous groups with a pattern filled the store of every login
 
-**Found by** an independent test of subscribers' memory, also in 5.0.0. 800 anonymous groups of the new protocol subscribed by a pattern to 4,096 partitions. None was refused, and another login's commits then failed for lack of room.
+**Found by** an independent test of subscribers' memory, as `anonymous-patterns-fill-every-logins-store`.
 
-**Cause.** A heartbeat was admitted by its own bytes, or not at all. But with any heartbeat the coordinator may store an assignment, which took some hundred times more.
+**How it showed.** 800 anonymous groups of the new protocol subscribed by a pattern to 4,096 partitions. None was refused, and they took all 32 MiB of the store. Another login's first commits then failed with `COORDINATOR_NOT_AVAILABLE`.
 
-**Fix.** Each such heartbeat needs room for the partitions of the topics that it names, and of those that its group's pattern has matched. A group that already stores that much needs none, so it goes on in a full login.
+**Cause.** A join was admitted by the hundred bytes of its request. Kafka makes the assignment at a later heartbeat, and that passed no admission.
 
-**Cost.** A list of matched topics is decoded for each heartbeat of a group with a pattern. A full login's group may now be refused when it subscribes to much more, or its pattern comes to match that.
+**Fix.** `AdmittedAssignments` wraps Kafka's assignors. Each partition that a group gains must find 12 bytes of room in `GroupAdmission`, or that heartbeat gets `GROUP_AUTHORIZATION_FAILED`. A rebalance that adds none always passes, and a group of a full login keeps its own room.
 
-**What remains,** by the code: a group is not asked for topics that it named before they were made, nor for more than its longest pattern. [The coordinator's heap](pattern-subscriptions-stop-coordinators.md) is then bounded only by the whole store.
+| other option | why not |
+| --- | --- |
+| Judge each heartbeat by the topics that it names and its group's stored matches. Built in 848a799d | It stopped the first case. But it missed topics that were named before they were made, and all but a group's longest pattern |
+| Match the pattern at the join, and reserve | It misses topics that are made later, and the next coordinator has no reservations |
+| Refuse heartbeats once the login is full | It ends sound groups too |
+| Refuse the write | That fails other logins' requests in the same batch |
 
-**Test.** `GroupAdmissionTest.aFullLoginsGroupIsAssignedNoMoreThanItsRoomByNameOrByPattern`.
+**Cost.** The group's id comes from Kafka's look-up of its settings just before it assigns, so another release of Kafka could break this. The test would then fail. If a group of a full login outgrows its room, all its members get the error.
+
+**Still counted only once stored**, as read in the code and not tried: the names that a pattern matched, and the 8 bytes of each partition that wait for its member's next heartbeat. Groups whose members all delay that could take three times their login's limit.
+
+**Test.** `WideAssignmentsTest.assignmentsStopAtTheLoginsLimitAndThoseThatWereMadeStillRebalance`, by a pattern and by names whose topics are made later. `GroupAdmissionTest.aFullLoginsGroupIsAssignedNoMoreThanItsRoom` replaces the first fix's test, with the same groups and sizes.

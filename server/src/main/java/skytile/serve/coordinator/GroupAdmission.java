@@ -1,7 +1,6 @@
 package skytile.serve.coordinator;
 
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,8 +9,6 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.ToIntFunction;
-import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import skytile.limit.BytePace;
 import skytile.publish.topic.FutureWaits;
@@ -37,9 +34,6 @@ public final class GroupAdmission {
 
   /** For the members of a group that had none when its login became full. */
   private static final int MEMBERS_SLACK_BYTES = 4 << 10;
-
-  /** What is stored of a partition that the coordinator has assigned. */
-  private static final int ASSIGNED_BYTES = 12;
 
   /** What a request costs beside its bytes. */
   private static final int OVERHEAD_BYTES = 512;
@@ -72,16 +66,6 @@ public final class GroupAdmission {
     long joiningBytes;
 
     long usedNanos;
-
-    /** The longest list of the topics that one of its patterns has matched. */
-    Optional<Entry> matches = Optional.empty();
-
-    void noteMatches(Entry next) {
-      if (matches.stream()
-          .allMatch(it -> Arrays.equals(it.key(), next.key()) || it.bytes() < next.bytes())) {
-        matches = Optional.of(next).filter(it -> it.value().isPresent());
-      }
-    }
   }
 
   private static final class Account {
@@ -135,35 +119,17 @@ public final class GroupAdmission {
     await(group, Paces::writes, requestBytes);
   }
 
-  /**
-   * For any heartbeat of the new protocol, since the coordinator may then store an assignment that
-   * is far larger than the request. It throws the client's answer.
-   *
-   * @param named the topics that the request subscribes to
-   * @param partitions how many a topic has
-   */
-  public void admitAssignment(String group, List<String> named, ToIntFunction<String> partitions) {
-    Stream<String> matched =
-        matchesOf(group).map(GroupEntries::matchesOf).stream().flatMap(List::stream);
-    long assigned = Stream.concat(named.stream(), matched).distinct().mapToInt(partitions).sum();
-    requireRoomToReach(group, assigned * ASSIGNED_BYTES);
-  }
-
-  private synchronized Optional<Entry> matchesOf(String group) {
-    return find(group).flatMap(it -> it.matches);
-  }
-
-  private synchronized void requireRoomToReach(String group, long bytes) {
-    long growth = bytes - find(group).map(it -> it.bytes).orElse(0L);
-    if (growth > 0) {
-      requireRoomForMembers(group, (int) growth);
-    }
-  }
-
   /** The same for a commit that writes so many bytes, of which so many are new to the store. */
   void admitCommit(String group, long writtenBytes, long growth) {
     requireRoomForOffsets(group, growth);
     await(group, Paces::writes, writtenBytes);
+  }
+
+  /** For an assignment that the coordinator is about to make. It never blocks, but may throw. */
+  void admitAssignment(String group, long growth) {
+    if (growth > 0) {
+      requireRoomForMembers(group, growth);
+    }
   }
 
   /** Keeps a group from expiring. */
@@ -179,9 +145,6 @@ public final class GroupAdmission {
     stored.usedNanos = nanoTime.getAsLong();
     stored.bytes += growth;
     stored.joiningBytes = GroupEntries.isOffset(entry) ? stored.joiningBytes : 0;
-    if (GroupEntries.isMatches(entry)) {
-      stored.noteMatches(entry);
-    }
     account.bytes += growth;
     if (account.bytes <= account.cap.bytes()) {
       stored.keptBytes = stored.bytes;
@@ -213,10 +176,10 @@ public final class GroupAdmission {
    * Members are stored in place of those before them, and send more than is stored, so a group may
    * ask for some times what it had. Once that has doubled its login, only the slack is left.
    */
-  private synchronized void requireRoomForMembers(String group, int requestBytes) {
+  private synchronized void requireRoomForMembers(String group, long moreBytes) {
     Account account = accountOf(group);
     int times = account.bytes < 2 * account.cap.bytes() ? 4 : 1;
-    long joining = requestBytes + find(group).map(it -> it.joiningBytes).orElse(0L);
+    long joining = moreBytes + find(group).map(it -> it.joiningBytes).orElse(0L);
     if (find(group)
         .filter(it -> it.bytes + joining <= times * it.keptBytes + MEMBERS_SLACK_BYTES)
         .isEmpty()) {

@@ -3,7 +3,6 @@ package skytile.serve.coordinator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -12,7 +11,6 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.apache.kafka.coordinator.group.OffsetAndMetadata;
-import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressionValue;
 import org.apache.kafka.coordinator.group.generated.CoordinatorRecordType;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
@@ -46,15 +44,6 @@ final class GroupEntries {
   /** Of a committed offset, or of its removal. */
   static boolean isOffset(Entry entry) {
     return typeOf(entry) == CoordinatorRecordType.OFFSET_COMMIT.id();
-  }
-
-  /** Of the topics that a pattern has matched, or of their removal. */
-  static boolean isMatches(Entry entry) {
-    return typeOf(entry) == CoordinatorRecordType.CONSUMER_GROUP_REGULAR_EXPRESSION.id();
-  }
-
-  static List<String> matchesOf(Entry entry) {
-    return ((ConsumerGroupRegularExpressionValue) recordOf(entry).value().message()).topics();
   }
 
   static boolean isSealed(Entry entry) {

@@ -28,13 +28,11 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.coordinator.group.GroupCoordinatorService;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorRuntimeMetrics;
-import org.apache.kafka.coordinator.group.modern.share.ShareGroupConfig;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.MetadataProvenance;
@@ -94,7 +92,7 @@ public final class RunningCoordinator implements AutoCloseable {
     Map<String, Object> settings = new HashMap<>(SETTINGS);
     settings.put(
         GroupCoordinatorConfig.OFFSETS_RETENTION_CHECK_INTERVAL_MS_CONFIG, sweep.toMillis());
-    GroupCoordinatorConfig config = GroupCoordinatorConfig.fromProps(settings);
+    var config = new AdmittedAssignments(settings, admission);
     service =
         new GroupCoordinatorService.Builder(0, config)
             .withWriter(log)
@@ -103,8 +101,7 @@ public final class RunningCoordinator implements AutoCloseable {
             .withTimer(new SystemTimerReaper("group-timer", new SystemTimer("groups")))
             .withCoordinatorRuntimeMetrics(new GroupCoordinatorRuntimeMetrics(metrics))
             .withGroupCoordinatorMetrics(new GroupCoordinatorMetrics())
-            .withGroupConfigManager(
-                new GroupConfigManager(config, ShareGroupConfig.fromProps(Map.of())))
+            .withGroupConfigManager(config.settingsOfGroups())
             .withPersister(new NoOpStatePersister())
             .withAuthorizerPlugin(Optional.empty())
             .withPartitionMetadataClient(new NoShareGroups())

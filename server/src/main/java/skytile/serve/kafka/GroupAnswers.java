@@ -2,7 +2,6 @@ package skytile.serve.kafka;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
@@ -29,7 +28,6 @@ import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
-import skytile.publish.topic.ServedTopic;
 import skytile.serve.coordinator.GroupAdmission;
 import skytile.serve.coordinator.RunningCoordinator;
 import skytile.world.Futures;
@@ -101,12 +99,6 @@ record GroupAnswers(
       case ConsumerGroupHeartbeatRequest it -> {
         var own = it.data().duplicate().setGroupId(groups.used(it.data().groupId()));
         boolean joins = own.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH;
-        if (own.memberEpoch() >= 0) {
-          admission.admitAssignment(
-              own.groupId(),
-              Objects.requireNonNullElse(own.subscribedTopicNames(), List.of()),
-              name -> front.topics().find(name).map(ServedTopic::partitions).orElse(0));
-        }
         if (joins) {
           admission.admitJoin(own.groupId(), own.memberId(), bytes);
         } else if (own.memberEpoch() > 0

@@ -8,17 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
-import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.apache.kafka.coordinator.group.generated.CoordinatorRecordType;
-import org.apache.kafka.coordinator.group.modern.consumer.ResolvedRegularExpression;
 import org.junit.jupiter.api.Test;
 import skytile.save.consumers.CoordinatorState;
 
@@ -90,29 +87,17 @@ class GroupAdmissionTest {
   }
 
   @Test
-  void aFullLoginsGroupIsAssignedNoMoreThanItsRoomByNameOrByPattern() {
-    List<String> topics = IntStream.range(0, 16).mapToObj(it -> "w" + it).toList();
-    store("/named", 500);
-    store("/mine", 60_000);
-    for (String group : List.of("/pattern", "/mine")) {
-      CoordinatorRecord matches =
-          GroupCoordinatorRecordHelpers.newConsumerGroupRegularExpressionRecord(
-              group, "w.*", new ResolvedRegularExpression(Set.copyOf(topics), 1, 1));
-      var serde = new GroupCoordinatorRecordSerde();
-      admission.noteGrowth(
-          new CoordinatorState.Entry(
-              serde.serializeKey(matches), Optional.of(serde.serializeValue(matches))),
-          500);
-    }
-    admission.admitAssignment("/pattern", List.of(), _ -> 256);
+  void aFullLoginsGroupIsAssignedNoMoreThanItsRoom() {
+    store("/small", 500);
+    store("/mine", 60_500);
+    admission.admitAssignment("/small", 16 * 256 * 12);
     store("/theirs", GroupAdmission.ANONYMOUS.bytes());
 
-    assertThatThrownBy(() -> admission.admitAssignment("/pattern", List.of(), _ -> 256))
+    assertThatThrownBy(() -> admission.admitAssignment("/small", 16 * 256 * 12))
         .isInstanceOf(GroupAuthorizationException.class);
-    assertThatThrownBy(() -> admission.admitAssignment("/named", topics, _ -> 256))
-        .isInstanceOf(GroupAuthorizationException.class);
-    admission.admitAssignment("/pattern", List.of(), _ -> 8);
-    admission.admitAssignment("/mine", topics, _ -> 256);
+    admission.admitAssignment("/small", 16 * 8 * 12);
+    admission.admitAssignment("/mine", 16 * 256 * 12);
+    admission.admitAssignment("/theirs", 0);
   }
 
   @Test
