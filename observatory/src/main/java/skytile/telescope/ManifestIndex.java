@@ -77,6 +77,16 @@ final class ManifestIndex {
     }
   }
 
+  /** A folder's share is away. What it held, and may gain meanwhile, is not deleted but hidden. */
+  private static final class Vanished extends FileSystemException {
+    final transient Path folder;
+
+    Vanished(Path folder, String how) {
+      super(folder.toString(), null, how + "; if that is meant, restart the watcher");
+      this.folder = folder;
+    }
+  }
+
   /** A folder, a manifest, or a link that may come to lead to a folder. */
   private static final class Node {
     Optional<State> state = Optional.empty();
@@ -90,6 +100,9 @@ final class ManifestIndex {
     /** All that a folder had at its last listing. */
     Set<Path> children = Set.of();
 
+    /** Only a folder has one. */
+    Optional<Mounts.Place> place = Optional.empty();
+
     Optional<Version> version() {
       return state.map(State::version);
     }
@@ -97,6 +110,7 @@ final class ManifestIndex {
 
   private final Path folder;
   private final LongSupplier nanoTime;
+  private final Mounts.Source mounts;
   private final Map<Path, Node> nodes = new HashMap<>();
 
   /**
@@ -120,6 +134,11 @@ final class ManifestIndex {
   final Set<Long> changed = new HashSet<>();
 
   ManifestIndex(Path folder, LongSupplier nanoTime) {
+    this(folder, nanoTime, Mounts::ofSystem);
+  }
+
+  ManifestIndex(Path folder, LongSupplier nanoTime, Mounts.Source mounts) {
+    this.mounts = mounts;
     this.folder = FileNames.absolute(folder);
     this.nanoTime = nanoTime;
   }
@@ -156,6 +175,7 @@ final class ManifestIndex {
     if (!Files.isDirectory(folder)) {
       throw new NoSuchFileException(folder.toString());
     }
+    checkHasNotVanished(folder);
     due.addAll(unreadable.keySet());
     due.remove(folder);
     examine(folder, !nodes.isEmpty());
@@ -170,6 +190,13 @@ final class ManifestIndex {
       Optional<State> state = State.of(path);
       long nowNanos = nanoTime.getAsLong();
       if (!state.equals(node.state)) {
+        if (node.state.isPresent() && !keyOf(state).equals(keyOf(node.state))) {
+          checkHasNotVanished(path);
+        }
+        node.place =
+            state.filter(it -> it.version.isFolder()).isPresent()
+                ? Optional.of(mounts.now().placeOf(path))
+                : Optional.empty();
         node.state = state;
         node.changedNanos = nowNanos;
         node.isCurrent = false;
@@ -185,8 +212,34 @@ final class ManifestIndex {
             nowNanos - node.changedNanos > TIME_STEP.toNanos() || (!isNews && isLongSealed(node));
       }
       unreadable.remove(path);
+    } catch (Vanished e) {
+      unreadable.put(e.folder, String.valueOf(e.getMessage()));
     } catch (IOException | UncheckedIOException e) {
       unreadable.put(path, e.toString());
+    }
+  }
+
+  private static Optional<Object> keyOf(Optional<State> state) {
+    return state.flatMap(it -> it.version.key());
+  }
+
+  /** Nor may any folder above it have. One whose own name is taken away is deleted. */
+  private void checkHasNotVanished(Path path) throws IOException {
+    if (!path.equals(folder)) {
+      checkHasNotVanished(FileNames.folderOf(path));
+    }
+    Node node = nodes.get(path);
+    if (node == null || node.place.isEmpty()) {
+      return;
+    }
+    // The dot has an automounter bring back a share that it had only laid aside.
+    Optional<State> now = State.of(path.resolve("."));
+    if (now.isEmpty() && node.place.get().isStillLinkedFrom(path)) {
+      throw new Vanished(path, "the folder that it led to is gone");
+    } else if (now.isPresent()
+        && !keyOf(now).equals(keyOf(node.state))
+        && mounts.now().placeOf(path).isUnmountedFrom(node.place.orElseThrow())) {
+      throw new Vanished(path, "it is no longer mounted");
     }
   }
 
@@ -200,7 +253,11 @@ final class ManifestIndex {
   private void read(Path path, Node node, boolean isNews) throws IOException {
     boolean isFolder = node.version().filter(Version::isFolder).isPresent();
     Set<Path> before = node.children;
-    node.children = isFolder && !isAlsoAbove(path, node) ? childrenOf(path, before) : Set.of();
+    Set<Path> children = isFolder && !isAlsoAbove(path, node) ? childrenOf(path, before) : Set.of();
+    if (!children.containsAll(before)) {
+      checkHasNotVanished(path);
+    }
+    node.children = children;
     before.stream().filter(child -> !node.children.contains(child)).forEach(this::forget);
     for (Path child : node.children) {
       // A folder may have taken the place of a file.

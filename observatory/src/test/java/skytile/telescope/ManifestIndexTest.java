@@ -1,6 +1,7 @@
 package skytile.telescope;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,10 +14,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ManifestIndexTest {
@@ -84,6 +87,71 @@ class ManifestIndexTest {
         assertThat(found(index)).as("step %s", step).isEqualTo(found(fresh));
         assertThat(index.unreadable).isEmpty();
       }
+    }
+  }
+
+  /** The share has the inbox, a folder in it, or the end of a link. */
+  @ParameterizedTest
+  @CsvSource({
+    "inbox, '', ''",
+    "inbox/a raft, '', ''",
+    "mnt, inbox/raft, ''",
+    "mnt, inbox/raft, night"
+  })
+  void aShareThatIsAwayHidesItsManifestsAndTakesNoneBack(String mount, String link, String target)
+      throws IOException {
+    Path point = Files.createDirectories(dir.toRealPath().resolve(mount));
+    Path inbox = Files.createDirectories(dir.resolve("inbox"));
+    seal(point.resolve("night"), "e1", 1);
+    if (!link.isEmpty()) {
+      Files.createSymbolicLink(dir.resolve(link), point.resolve(target));
+    }
+    String share = "nas:/data %s nfs rw 0 0\n".formatted(point.toString().replace(" ", "\\040"));
+    AtomicReference<String> table = new AtomicReference<>(share);
+    ManifestIndex index = new ManifestIndex(inbox, nanos::get, () -> Mounts.parse(table.get()));
+    assertThat(seesAll(index)).isTrue();
+
+    Path server = Files.move(point, dir.resolve("server"));
+    Files.createDirectory(point);
+    table.set("");
+    seal(server.resolve("night"), "e2", 2);
+    for (int look = 0; look < 3; look++) {
+      nanos.addAndGet(Duration.ofMinutes(3).toNanos());
+      assertThat(seesAll(index)).isFalse();
+      assertThat(index.byId).containsOnlyKeys(1L);
+    }
+
+    Files.move(server, point, REPLACE_EXISTING);
+    table.set(share);
+    assertThat(seesAll(index)).isTrue();
+    assertThat(index.byId).containsOnlyKeys(1L, 2L);
+
+    Files.move(point, server);
+    Files.createDirectories(point.resolve("night"));
+    assertThat(seesAll(index)).as("another share in its place").isTrue();
+    assertThat(index.byId).isEmpty();
+  }
+
+  @Test
+  void aLinkThatHasLostItsFolderIsGivenUpByDeletingIt() throws IOException {
+    Path inbox = Files.createDirectory(dir.resolve("inbox"));
+    seal(dir.resolve("share"), "e1", 1);
+    Path link = Files.createSymbolicLink(inbox.resolve("raft"), dir.resolve("share"));
+    ManifestIndex index = new ManifestIndex(inbox, nanos::get);
+    index.look();
+    Files.move(dir.resolve("share"), dir.resolve("away"));
+    assertThat(seesAll(index)).isFalse();
+    Files.delete(link);
+    assertThat(seesAll(index)).isTrue();
+    assertThat(index.byId).isEmpty();
+  }
+
+  private static boolean seesAll(ManifestIndex index) {
+    try {
+      index.lookAtAll();
+      return index.unreadable.isEmpty();
+    } catch (IOException ofTheInboxItself) {
+      return false;
     }
   }
 
