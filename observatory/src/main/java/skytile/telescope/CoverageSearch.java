@@ -46,7 +46,7 @@ final class CoverageSearch {
         .findFirst();
   }
 
-  private static BitSet chipsOf(Coverage coverage) {
+  static BitSet chipsOf(Coverage coverage) {
     return Chips.setOf(coverage.chips().stream().map(Coverage.Chip::chip).toList());
   }
 

@@ -198,9 +198,10 @@ record Delivery(Staged staged, Numbering plan, UnitsHistory units) implements Cl
             "%s was saved without chip %s, whose rows are left out"
                 .formatted(group.stamp, Chips.format(group.lateChips)));
       }
-      if (group.limits == Limits.NONE) {
-        output.note(group.stamp + " was saved without its coverage, which is left out");
-      }
+      group
+          .lateCoverage()
+          .ifPresent(
+              it -> output.note(group.stamp + " was saved without " + it + ", which is left out"));
     }
   }
 

@@ -2,6 +2,7 @@ package skytile.telescope;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -167,12 +168,16 @@ record Resends(Staged staged, Numbering plan, Destination to) {
     }
     group.limits = Limits.AS_TODAY;
     if (group.comesByChip() && !group.coverage.isEmpty()) {
+      Exposure today = staged.exposure(group, step.id());
       group.savedCoverage =
           CoverageSearch.find(
-              staged.exposure(group, step.id()),
+              today,
               staged.givenCoverage(group),
               staged.chipsOfCoverages(group),
               saved.hash().orElseThrow());
+      BitSet late = CoverageSearch.chipsOf(today.coverage());
+      late.andNot(CoverageSearch.chipsOf(group.savedCoverage.orElse(today.coverage())));
+      group.lateOutlines = late.stream().boxed().toList();
     }
     return group.savedCoverage.isPresent();
   }

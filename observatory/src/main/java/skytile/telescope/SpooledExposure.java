@@ -63,6 +63,9 @@ final class SpooledExposure {
   /** What it was saved with, where none of the {@link Limits} gives that. */
   Optional<Coverage> savedCoverage = Optional.empty();
 
+  /** The chips whose outlines are here, and came too late to be in that. */
+  List<Integer> lateOutlines = List.of();
+
   /** Whether it is sent as only some chips, which the cluster joins with the others. */
   boolean isAPart;
 
@@ -195,11 +198,23 @@ final class SpooledExposure {
                     chips.get(it)
                         || (present.get(it) && !uncovered.get(it) && !withoutTables.get(it)))
             .toList();
-    if (!late.isEmpty() || limits == Limits.NONE) {
+    Optional<String> without =
+        late.isEmpty() ? lateCoverage() : Optional.of("chip " + Chips.format(late));
+    if (without.isPresent()) {
       throw new BadInput(
           "%s was saved without %s, which can never be added. All that could be saved is, so set those files aside"
-              .formatted(stamp, late.isEmpty() ? "its coverage" : "chip " + Chips.format(late)));
+              .formatted(stamp, without.get()));
     }
+  }
+
+  /** Names what it was saved without of the coverage that is here. */
+  Optional<String> lateCoverage() {
+    if (limits == Limits.NONE) {
+      return Optional.of("its coverage");
+    }
+    return lateOutlines.isEmpty()
+        ? Optional.empty()
+        : Optional.of("the coverage of chip " + Chips.format(lateOutlines));
   }
 
   void checkCoverageFits() {
