@@ -171,14 +171,20 @@ final class CoverageFiles {
   }
 
   List<BitSet> chipsOfEach(SpooledExposure exposure) {
-    return exposure.coverage.stream()
-        .map(
-            chain ->
-                Arrays.stream(spool.indexes(chain))
-                    .mapToInt(index -> spool.get(index).detection().chip())
-                    .filter(chip -> chip >= 0)
-                    .collect(BitSet::new, BitSet::set, BitSet::or))
-        .toList();
+    return exposure.coverage.stream().map(chain -> chipsIn(List.of(chain))).toList();
+  }
+
+  /** Those of all its tables. */
+  BitSet chips() {
+    return chipsIn(chains.values());
+  }
+
+  private BitSet chipsIn(Collection<Spool.Chain> some) {
+    return some.stream()
+        .flatMapToLong(chain -> Arrays.stream(spool.indexes(chain)))
+        .mapToInt(index -> spool.get(index).detection().chip())
+        .filter(chip -> chip >= 0)
+        .collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
   /** Once the spool can be read. */

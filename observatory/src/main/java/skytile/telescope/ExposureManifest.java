@@ -6,9 +6,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import skytile.exposure.Band;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Ids;
@@ -67,6 +69,18 @@ record ExposureManifest(
         && !other.hashes.isEmpty()
         && missing.containsAll(other.missing)
         && hashes.entrySet().containsAll(other.hashes.entrySet());
+  }
+
+  ExposureManifest without(Set<Path> files) {
+    Map<Path, String> rest = new HashMap<>(hashes);
+    rest.keySet().removeAll(files);
+    return new ExposureManifest(file, id, previous, mjd, band, chips, missing, rest);
+  }
+
+  /** Whether it says that the chips that it speaks for will not come. */
+  boolean givesUpItsChips() {
+    return missing.containsAll(chips)
+        || hashes.keySet().stream().anyMatch(FileNames::isMissingChip);
   }
 
   /** In TAI. Its line has the scale of a table's bare column. */

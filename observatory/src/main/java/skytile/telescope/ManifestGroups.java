@@ -27,9 +27,13 @@ final class ManifestGroups {
 
     /** Whether this manifest, read alone, has a table or says that its chips will not come. */
     boolean mayBeQuiet(ExposureManifest manifest) {
-      return hasATable
-          || manifest.missing().containsAll(manifest.chips())
-          || manifest.hashes().keySet().stream().anyMatch(FileNames::isMissingChip);
+      return hasATable || manifest.givesUpItsChips();
+    }
+
+    /** Whether no chip of these manifests, which were read together, waits to be sent. */
+    boolean holdsNoChipOf(List<ExposureManifest> manifests) {
+      return manifests.stream()
+          .allMatch(it -> it.chips().isEmpty() || (!hasATable && it.givesUpItsChips()));
     }
   }
 
@@ -79,7 +83,10 @@ final class ManifestGroups {
         BadInput.require(unread.manifest().id() != first.id(), unread.reason());
       }
       throw new NoRows(
-          first.file() + " lists no table of detections; if there are none, list one with no rows",
+          first.file()
+              + (!first.chips().isEmpty() && first.givesUpItsChips()
+                  ? " says only which chips will not come, and no other has come here"
+                  : " lists no table of detections; if there are none, list one with no rows"),
           false);
     }
     SpooledExposure begun = reading.groups.get(first.id());

@@ -1,11 +1,15 @@
 package skytile.telescope;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import skytile.table.ExposureStamp;
 import skytile.world.BadInput;
 
@@ -24,6 +28,7 @@ final class SoundChips {
    * Makes a sieve for one exposure.
    *
    * @param isNew false if it was saved once
+   * @param rules with the survey's own columns that count for it
    * @param leftOut hears of each manifest that is, with the reason
    */
   SoundChips(boolean isNew, IngestSettings rules, BiConsumer<ExposureManifest, String> leftOut) {
@@ -32,7 +37,10 @@ final class SoundChips {
     this.leftOut = leftOut;
   }
 
-  List<ExposureManifest> among(List<ExposureManifest> manifests) throws IOException {
+  /** The chooser picks the time and band of those that go. */
+  List<ExposureManifest> among(
+      List<ExposureManifest> manifests, Function<Ballot, Optional<ExposureStamp>> chooser)
+      throws IOException {
     List<ExposureManifest> sound = new ArrayList<>();
     for (ExposureManifest manifest : manifests) {
       // Any other may be the whole exposure's or its coverage's, which must be waited for.
@@ -40,28 +48,22 @@ final class SoundChips {
         sound.add(manifest);
       }
     }
-    stamps.values().stream()
-        .reduce((one, other) -> chipsFrom(other) > chipsFrom(one) ? other : one)
-        .ifPresent(
-            most ->
-                stamps.forEach(
-                    (manifest, own) -> {
-                      if (!follows(own, most)) {
-                        sound.remove(manifest);
-                        leftOut.accept(
-                            manifest, "it is of %s, but most chips are of %s".formatted(own, most));
-                      }
-                    }));
+    Optional<ExposureStamp> most = chooser.apply(new Ballot(stamps));
+    for (Map.Entry<ExposureManifest, ExposureStamp> each : stamps.entrySet()) {
+      if (!Ballot.follows(each.getValue(), most.orElseThrow())) {
+        leaveOut(
+            each.getKey(),
+            "it is of %s, unlike the chips that are sent, which are of %s"
+                .formatted(each.getValue(), most.orElseThrow()));
+        sound.remove(each.getKey());
+      }
+    }
     return sound;
   }
 
   private boolean isSoundAlone(ExposureManifest manifest) throws IOException {
-    try (Staged alone = Staged.read(Parcel.of(List.of(), List.of(manifest)), rules)) {
-      SpooledExposure own = alone.groups().getFirst();
-      if (isNew) {
-        own.checkHasTables();
-      }
-      stamps.put(manifest, own.stamp);
+    try {
+      stampOf(manifest).ifPresent(own -> stamps.put(manifest, own));
       return true;
     } catch (FileHashes.Mismatch notCopiedYet) {
       if (isNew) {
@@ -70,26 +72,51 @@ final class SoundChips {
       }
       return false;
     } catch (BadInput fault) {
-      if (fault instanceof ManifestGroups.NoRows none && none.mayBeQuiet(manifest)) {
-        return true;
-      } else if (isNew && manifest.chips().size() > 1) {
+      if (isNew && (manifest.chips().size() > 1 || isSoundButForItsCoverage(manifest))) {
         throw fault;
       }
-      leftOut.accept(manifest, String.valueOf(fault.getMessage()));
+      leaveOut(manifest, String.valueOf(fault.getMessage()));
       return false;
     }
   }
 
-  private int chipsFrom(ExposureStamp earliest) {
-    return stamps.entrySet().stream()
-        .filter(it -> follows(it.getValue(), earliest))
-        .mapToInt(it -> it.getKey().chips().size())
-        .sum();
+  /** Empty if it has no rows to tell. Throws if it has a fault. */
+  private Optional<ExposureStamp> stampOf(ExposureManifest manifest) throws IOException {
+    try (Staged alone = Staged.read(Parcel.of(List.of(), List.of(manifest)), rules)) {
+      SpooledExposure own = alone.groups().getFirst();
+      if (isNew) {
+        own.checkHasTables();
+      }
+      return Optional.of(own.stamp);
+    } catch (ManifestGroups.NoRows none) {
+      if (!none.mayBeQuiet(manifest)) {
+        throw none;
+      }
+      return Optional.empty();
+    }
   }
 
-  /** Whether it can be of an exposure that has this for its earliest chip. */
-  private static boolean follows(ExposureStamp one, ExposureStamp earliest) {
-    double days = one.mjd() - earliest.mjd();
-    return one.band() == earliest.band() && days >= 0 && days <= SpooledExposure.SAME_TIME_DAYS;
+  private boolean isSoundButForItsCoverage(ExposureManifest manifest) throws IOException {
+    Set<Path> coverage = ListedCoverage.of(manifest, rules).files();
+    if (coverage.isEmpty()) {
+      return false;
+    }
+    try {
+      var _ = stampOf(manifest.without(coverage));
+      return true;
+    } catch (BadInput ofTheDetections) {
+      return false;
+    }
+  }
+
+  private void leaveOut(ExposureManifest manifest, String why) throws IOException {
+    if (isNew
+        && !ListedCoverage.of(manifest, rules).chips().stream()
+            .allMatch(manifest.chips()::contains)) {
+      throw new BadInput(
+          "%s cannot be left out, since it lists other chips' coverage; mend it, or give that a manifest of its own: %s"
+              .formatted(manifest.file(), why));
+    }
+    leftOut.accept(manifest, why);
   }
 }

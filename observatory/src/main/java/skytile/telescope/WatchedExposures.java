@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ import skytile.client.Client.SavedExposure;
 import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.exposure.Chips;
+import skytile.exposure.Column;
 import skytile.table.Mapping;
 import skytile.table.UnitsHistory;
 import skytile.telescope.Delivery.Destination;
@@ -58,6 +60,7 @@ final class WatchedExposures {
   private final WatcherReport report;
   private final IngestOutput output;
   private final Set<String> saidLeftOut = new HashSet<>();
+  private final Ballots ballots = new Ballots();
   private Optional<OpenChips> open = Optional.empty();
 
   /** By exposure, the look at which it had no chip that could be sent. */
@@ -167,29 +170,53 @@ final class WatchedExposures {
       IngestSettings rules,
       Destination to)
       throws IOException, InterruptedException {
-    withNothingSound.remove(manifests.getFirst().id());
+    long id = manifests.getFirst().id();
+    withNothingSound.remove(id);
+    ballots.forgetChoice(id);
+    IngestSettings withColumns = rules.with(columnsOf(id, isNew, to));
     List<ExposureManifest> sound = manifests;
     try {
       Stager stager = new Stager(Parcel.of(List.of(), manifests), rules);
       Staged staged;
       try {
-        staged = withTables(stager.guess(to.columns().all()), isNew);
+        staged = withTables(Staged.read(stager.parcel(), withColumns), isNew);
       } catch (BadInput fault) {
         sound =
-            new SoundChips(isNew, rules, (manifest, why) -> report.leavesOut(manifest.file(), why))
-                .among(manifests);
+            new SoundChips(
+                    isNew, withColumns, (manifest, why) -> report.leavesOut(manifest.file(), why))
+                .among(manifests, ballot -> ballots.choose(id, ballot, to.receipts()));
         if (sound.isEmpty() || sound.equals(manifests)) {
           throw fault;
         }
         stager = new Stager(Parcel.of(List.of(), sound), rules);
-        staged = stager.guess(to.columns().all());
+        staged = Staged.read(stager.parcel(), withColumns);
       }
       return Delivery.of(staged, stager, to);
     } catch (BadInput fault) {
-      if (sound.isEmpty() || (fault instanceof ManifestGroups.NoRows && !comesByChip(sound))) {
-        withNothingSound.put(manifests.getFirst().id(), look);
+      if (sound.isEmpty()
+          || (fault instanceof ManifestGroups.NoRows none && none.holdsNoChipOf(sound))) {
+        withNothingSound.put(id, look);
       }
       throw fault;
+    }
+  }
+
+  /** The survey's own that count for it. If receipts of several forks have its id, the fewest. */
+  private static List<Column> columnsOf(long id, boolean isNew, Destination to) {
+    if (isNew) {
+      return to.columns().all();
+    }
+    return to.receipts().lostAfter(to.lastSaved()).stream()
+        .filter(lost -> lost.id() == id)
+        .map(lost -> to.columns().ofNext(id, lost.receipt()))
+        .min(Comparator.comparingInt(List::size))
+        .orElse(to.columns().ofSaved(id));
+  }
+
+  /** Takes back chips whose time or band has lost to that of others here, which then go. */
+  void sideWith(Ballot.Leading most) {
+    if (ballots.isOverturnedBy(most) && openOf(most.stamp().id()).isPresent()) {
+      closeChips();
     }
   }
 
@@ -266,6 +293,7 @@ final class WatchedExposures {
     if (attendance.expected().filter(id -> id <= lastSaved || !ids.contains(id)).isPresent()) {
       attendance.expect(Optional.empty());
     }
+    ballots.keepOnly(id -> id > lastSaved && ids.contains(id));
     withNothingSound.keySet().removeIf(id -> id <= lastSaved || !ids.contains(id));
     if (open.filter(chips -> !ids.contains(chips.step.id())).isPresent()) {
       closeChips();

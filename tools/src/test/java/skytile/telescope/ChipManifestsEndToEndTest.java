@@ -136,9 +136,7 @@ class ChipManifestsEndToEndTest {
   @Test
   void whatTheDeadlineGaveUpIsLeftOutAgainAfterALoss() throws Exception {
     succeeds("camera", "--chips=0-3", "--deadline=1", "--dir", home);
-    cluster.kill(0);
-    Folders.copy(cluster.dataDir(0), dir.resolve("old"));
-    cluster.restart(0);
+    copyTheNode();
     finish(1, 0, 1, 2);
     watchUntilItSays("(id 1) by chips, without chip 3");
     finish(2, 0, HEADER + "2,60002,r,1,91,1,1\n");
@@ -148,17 +146,116 @@ class ChipManifestsEndToEndTest {
     finish(1, 3);
     watchUntilItSays("was saved without chip 3, whose rows are left out");
 
-    cluster.wipe(0);
-    cluster.reboot(0);
-    Folders.copy(dir.resolve("old"), cluster.dataDir(0));
-    cluster.restart(0);
-    restartWatcher();
+    restoreTheNode();
     finish(3, 0, 1, 2, 3);
     watchUntil("all are back", () -> client.status().lastSaved() == 3);
     assertThat(client.exposures(1)).containsExactly(saved(1, 2, 3), saved(2, 2, 0), saved(3, 3));
     assertThat(said.toString())
         .contains("(id 1) with 2 detections")
         .doesNotContain("holding the queue");
+  }
+
+  private String outlines(int id, String depth, int... chips) throws Exception {
+    StringBuilder table = new StringBuilder(WatchRig.COVERAGE.lines().findFirst().orElseThrow());
+    for (int chip : chips) {
+      table.append(
+          "\n%1$s,%4$s,%2$s.5,0,%3$s.5,0,%3$s.5,2,%2$s.5,2".formatted(chip, chip, chip + 1, depth));
+    }
+    String name = "e%s-depths%s.csv".formatted(id, chips[0]);
+    write(inbox, name, table + "\n");
+    return name;
+  }
+
+  private void finishWith(String outlines, int id, int chip, String table) throws Exception {
+    String name = "e%s-%s".formatted(id, (char) ('a' + chip));
+    write(inbox, name + ".csv", table);
+    String lines = "exposure %s\\nchip %s\\nmjd %s\\nband r".formatted(id, chip, 60_000 + id);
+    manifest(inbox, name, lines, name + ".csv " + outlines);
+  }
+
+  @Test
+  void aChipIsLeftOutOnlyIfNothingSoundGoesWithItsManifest() throws Exception {
+    succeeds("camera", "--chips=0-3", "--coverage", "--deadline=0.1", "--dir", home);
+    for (int chip = 0; chip < 4; chip++) {
+      finishWith(outlines(1, chip == 2 ? "nan" : "900", chip), 1, chip, tableOf(1, chip));
+    }
+    watchUntilItSays("e1-depths2.csv");
+    assertThat(said.toString()).contains("holding the queue").doesNotContain("not sending");
+    finishWith(outlines(1, "900", 2), 1, 2, tableOf(1, 2));
+    finishWith(outlines(1, "900", 3), 1, 3, tableOf(1, 3) + "x\n");
+    watchUntilItSays("(id 1) by chips, without chip 3");
+
+    finishWith(outlines(2, "900", 0, 1, 2, 3), 2, 0, tableOf(2, 0) + "x\n");
+    finish(2, 1, 2, 3);
+    watchUntilItSays("e2-a.done cannot be left out");
+    assertThat(client.exposures(1)).containsExactly(saved(1, 2, 3));
+  }
+
+  @Test
+  void aChipWithABadCellInADeclaredColumnIsLeftOutAndAgainAfterALoss() throws Exception {
+    succeeds("camera", "--chips=0-3", "--deadline=0.1", "--dir", home);
+    succeeds("columns", "add", "rb:float", "--dir", home);
+    copyTheNode();
+    for (int chip = 0; chip < 4; chip++) {
+      String cell = chip == 2 ? "x" : "0.5";
+      finish(1, chip, "rb," + HEADER + "%s,1,60001,r,%s,1,1,1\n".formatted(cell, 1 + chip));
+    }
+    watchUntilItSays("(id 1) by chips, without chip 2");
+    restoreTheNode();
+    watchUntil("it is back", () -> client.status().lastSaved() == 1);
+    assertThat(client.exposures(1)).containsExactly(saved(1, 3, 2));
+  }
+
+  private void copyTheNode() throws Exception {
+    cluster.kill(0);
+    Folders.copy(cluster.dataDir(0), dir.resolve("old"));
+    cluster.restart(0);
+  }
+
+  private void restoreTheNode() throws Exception {
+    cluster.wipe(0);
+    cluster.reboot(0);
+    Folders.copy(dir.resolve("old"), cluster.dataDir(0));
+    cluster.restart(0);
+    restartWatcher();
+  }
+
+  /** Chips 0 to 2 of exposure 1, from another sender. */
+  private CompletableFuture<IngestRun> sendTheFirstChipsFromElsewhere() throws Exception {
+    Path elsewhere = Files.createDirectories(dir.resolve("elsewhere"));
+    write(
+        elsewhere,
+        "e1.csv",
+        "exposureId,mjd,band,chip,ra,dec,flux,fluxErr\n1,60001,r,0,1,1,1,1\n1,60001,r,2,3,1,1,1\n");
+    Path theirs = manifest(elsewhere, "e1", "exposure 1\\nchip 0-2", "e1.csv");
+    return CompletableFuture.supplyAsync(
+        () -> IngestRun.ingest(theirs, "--dir", home), Thread::startVirtualThread);
+  }
+
+  @Test
+  void aWatcherWhoseChipsAreAllSaidToBeMissingLetsTheDeadlinePass() throws Exception {
+    succeeds("camera", "--chips=0-3", "--deadline=0.1", "--dir", home);
+    write(inbox, "e1-d.done", "exposure 1\nchip 3\nmissing 3\nmjd 60001\nband r\nend\n");
+    watchUntilItSays("waiting at e1-d");
+    CompletableFuture<IngestRun> others = sendTheFirstChipsFromElsewhere();
+    watchUntil("the others' chips are saved", others::isDone);
+    assertThat(client.exposures(1)).containsExactly(saved(1, 2, 3));
+    assertThat(said.toString()).doesNotContain("list one with no rows");
+  }
+
+  @Test
+  void anIngestThatBringsAnExposureBackWithoutALateCoverageFails() throws Exception {
+    succeeds("camera", "--chips=0-3", "--dir", home);
+    copyTheNode();
+    finish(1, 0, 1, 2, 3);
+    manifest(inbox, "e1-early", "exposure 1", outlines(1, "900", 0, 1, 2));
+    Path log = dir.resolve("sent");
+    succeeds("ingest", inbox, "--sent-log", log, "--dir", home);
+    manifest(inbox, "e1-late", "exposure 1", outlines(1, "900", 3));
+    restoreTheNode();
+    assertThat(IngestRun.ingest(inbox, "--sent-log", log, "--dir", home).refusal())
+        .contains("without the coverage of chip 3, which can never be added");
+    assertThat(client.exposures(1)).containsExactly(saved(1, 3));
   }
 
   @Test
@@ -186,15 +283,7 @@ class ChipManifestsEndToEndTest {
     finish(1, 3, tableOf(1, 3));
     write(inbox, "e1-d.csv", HEADER);
     watchUntilItSays("e1-d.csv does not have the bytes");
-    Path elsewhere = Files.createDirectory(dir.resolve("elsewhere"));
-    write(
-        elsewhere,
-        "e1.csv",
-        "exposureId,mjd,band,chip,ra,dec,flux,fluxErr\n1,60001,r,0,1,1,1,1\n1,60001,r,2,3,1,1,1\n");
-    Path theirs = manifest(elsewhere, "e1", "exposure 1\\nchip 0-2", "e1.csv");
-    CompletableFuture<IngestRun> others =
-        CompletableFuture.supplyAsync(
-            () -> IngestRun.ingest(theirs, "--dir", home), Thread::startVirtualThread);
+    CompletableFuture<IngestRun> others = sendTheFirstChipsFromElsewhere();
     watchUntil(
         "the others wait",
         () -> !client.status().json().get("waiting").isEmpty() || others.isDone());
