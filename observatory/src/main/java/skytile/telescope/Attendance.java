@@ -123,15 +123,17 @@ final class Attendance implements AutoCloseable {
   }
 
   /** The exposures whose chips wait at the leader. */
-  List<ExposureStamp> gathering() {
+  List<Ballot.Leading> gathering() {
     return client.flatMap(this::replyTo).stream()
         .flatMap(reply -> reply.json().path("gathering").valueStream())
         .map(
             it ->
-                new ExposureStamp(
-                    it.path("exposureId").asLong(),
-                    it.path("mjd").asDouble(),
-                    Band.parse(it.path("band").asText())))
+                new Ballot.Leading(
+                    new ExposureStamp(
+                        it.path("exposureId").asLong(),
+                        it.path("mjd").asDouble(),
+                        Band.parse(it.path("band").asText())),
+                    it.path("chips").asInt()))
         .toList();
   }
 

@@ -171,6 +171,7 @@ public final class Watcher implements AutoCloseable {
     while (sendNext()) {
       report.saved();
     }
+    attendance.gathering().forEach(exposures::sideWith);
     offerLoneCoverage();
     answer(calls);
     long endNanos = System.nanoTime() + POLL.toNanos();
@@ -204,7 +205,8 @@ public final class Watcher implements AutoCloseable {
         && !exposures.hasNoChips(waiting.get(), lookForSending(read(waiting.get())))) {
       coverage.close();
     }
-    for (ExposureStamp stamp : attendance.gathering()) {
+    for (Ballot.Leading most : attendance.gathering()) {
+      ExposureStamp stamp = most.stamp();
       if (exposures.hasHadNothingSound(stamp.id())) {
         List<ExposureManifest> manifests = read(stamp.id());
         Object look = lookForSending(manifests);

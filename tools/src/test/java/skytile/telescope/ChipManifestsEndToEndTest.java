@@ -233,6 +233,28 @@ class ChipManifestsEndToEndTest {
   }
 
   @Test
+  void chipsOfAWrongBandTakeNoSoundChipWithThemThoughTheyAreMostOfAWatchers() throws Exception {
+    succeeds("camera", "--chips=0-5", "--deadline=0.1", "--at-least=3", "--dir", home);
+    copyTheNode();
+    for (int chip = 3; chip < 6; chip++) {
+      String name = "e1-" + chip;
+      write(inbox, name + ".csv", tableOf(1, chip).replace(",r,", chip < 5 ? ",g," : ",r,"));
+      manifest(inbox, name, "exposure 1\\nchip " + chip, name + ".csv");
+    }
+    watchUntilItSays("chip 3-4 is sent");
+    CompletableFuture<IngestRun> others = sendTheFirstChipsFromElsewhere();
+    watchUntil("it is saved", () -> client.status().lastSaved() == 1);
+    assertThat(client.exposures(1)).containsExactly(saved(1, 3, 3, 4));
+    watchUntilItSays("(id 1) by chips");
+    others.join().results();
+
+    restoreTheNode();
+    CompletableFuture<IngestRun> again = sendTheFirstChipsFromElsewhere();
+    watchUntil("it is back", again::isDone);
+    assertThat(client.exposures(1)).containsExactly(saved(1, 3, 3, 4));
+  }
+
+  @Test
   void aWatcherWhoseChipsAreAllSaidToBeMissingLetsTheDeadlinePass() throws Exception {
     succeeds("camera", "--chips=0-3", "--deadline=0.1", "--dir", home);
     write(inbox, "e1-d.done", "exposure 1\nchip 3\nmissing 3\nmjd 60001\nband r\nend\n");

@@ -64,7 +64,10 @@ public final class ChipRequests {
    * @param gathering the time and band of most chips of each exposure that waits, which a watcher
    *     with only a coverage needs to send that
    */
-  public record RollCalls(List<RollCall> calls, List<Heading> gathering) {}
+  public record RollCalls(List<RollCall> calls, List<MostChips> gathering) {}
+
+  /** The largest group of an exposure's chips, and how many they are. */
+  public record MostChips(Heading heading, int chips) {}
 
   /** Whoever has more of this exposure is to send it now. */
   public record RollCall(long exposureId, long number) {}

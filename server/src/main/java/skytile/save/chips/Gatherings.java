@@ -36,6 +36,7 @@ import skytile.save.chips.ChipRequests.ChipHeading;
 import skytile.save.chips.ChipRequests.ChipOffer;
 import skytile.save.chips.ChipRequests.ChipOutcome;
 import skytile.save.chips.ChipRequests.Faulty;
+import skytile.save.chips.ChipRequests.MostChips;
 import skytile.save.chips.ChipRequests.Pending;
 import skytile.save.chips.ChipRequests.RollCall;
 import skytile.save.chips.ChipRequests.RollCalls;
@@ -211,7 +212,7 @@ final class Gatherings {
         calls,
         unsaved().stream()
             .filter(it -> it.chips.size() > 0 && it.isLargest())
-            .map(it -> it.chips.heading())
+            .map(it -> new MostChips(it.chips.heading(), it.votes()))
             .toList());
   }
 

@@ -81,7 +81,17 @@ final class WatcherRoute {
     RollCalls answer = Call.await(ledger.askLeader(word));
     List<?> gathering =
         answer.gathering().stream()
-            .map(it -> Map.of("exposureId", it.id(), "mjd", it.mjd(), "band", it.band().letter()))
+            .map(
+                it ->
+                    Map.of(
+                        "exposureId",
+                        it.heading().id(),
+                        "mjd",
+                        it.heading().mjd(),
+                        "band",
+                        it.heading().band().letter(),
+                        "chips",
+                        it.chips()))
             .toList();
     return Response.json(200, Map.of("calls", answer.calls(), "gathering", gathering));
   }
