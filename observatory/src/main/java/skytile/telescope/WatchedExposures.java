@@ -53,7 +53,12 @@ final class WatchedExposures {
       Sender sender,
       FutureTask<Outcome> outcome,
       Object look,
-      Destination to) {}
+      Destination to) {
+    /** The same, where files have since lost the bytes that were read and verified. */
+    OpenChips asOf(Object laterLook) {
+      return new OpenChips(delivery, step, upload, sender, outcome, laterLook, to);
+    }
+  }
 
   private final IngestSettings settings;
   private final Attendance attendance;
@@ -87,6 +92,15 @@ final class WatchedExposures {
     }
     try {
       return sendWhatIsSound(id, manifests, look, to.inTurn(LostManifests.turnNow()));
+    } catch (FileHashes.Mismatch changed) {
+      OpenChips sent =
+          openOf(id)
+              .filter(it -> Set.copyOf(it.step.group().manifests).equals(Set.copyOf(manifests)))
+              .orElseThrow(() -> changed);
+      open = Optional.of(sent.asOf(look));
+      report.trouble(
+          "the cluster has its rows, but a restore would need the file: " + changed.getMessage());
+      return false;
     } finally {
       if (hasNoMore(id, look)) {
         attendance.expect(Optional.empty());

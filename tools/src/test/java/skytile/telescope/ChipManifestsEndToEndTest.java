@@ -281,6 +281,18 @@ class ChipManifestsEndToEndTest {
   }
 
   @Test
+  void aTableThatIsEmptiedOnceItIsSentHoldsNothingUp() throws Exception {
+    succeeds("camera", "--chips=0-3", "--dir", home);
+    finish(1, 0, 1, 2);
+    watchUntilItSays("chip 0-2 is sent");
+    write(inbox, "e1-c.csv", "");
+    watchUntilItSays("a restore would need the file");
+    succeeds("camera", "--chips=0-3", "--deadline=0.1", "--dir", home);
+    watchUntil("it is saved", () -> client.status().lastSaved() == 1);
+    assertThat(client.exposures(1)).containsExactly(saved(1, 2, 3));
+  }
+
+  @Test
   void aChipWhoseManifestHasComeIsWaitedFor() throws Exception {
     succeeds("camera", "--chips=0-3", "--deadline=0.1", "--dir", home);
     finish(1, 0, 1, 2, 3);
