@@ -77,7 +77,7 @@ record ExposureManifest(
     return new ExposureManifest(file, id, previous, mjd, band, chips, missing, rest);
   }
 
-  /** Whether it says that the chips that it speaks for will not come. */
+  /** Whether it says that the chips that it speaks for, if any, will not come. */
   boolean givesUpItsChips() {
     return missing.containsAll(chips)
         || hashes.keySet().stream().anyMatch(FileNames::isMissingChip);

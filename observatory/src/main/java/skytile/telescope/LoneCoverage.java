@@ -113,7 +113,7 @@ final class LoneCoverage implements AutoCloseable {
   }
 
   private static List<ExposureManifest> withoutChips(List<ExposureManifest> manifests) {
-    return manifests.stream().filter(it -> it.chips().isEmpty()).toList();
+    return manifests.stream().filter(ExposureManifest::givesUpItsChips).toList();
   }
 
   private static Optional<Coverage> read(
