@@ -8,6 +8,6 @@
 Comparing devices would miss a bind mount. Holding for every new inode would stop a survey that moves its inbox aside each night.
 
 **Cost.** After an unmount that is meant, the watcher needs a restart, and says so. The table of mounts is read whenever a folder has changed.
-A watcher that starts while its share is away has never seen the share, and still takes the mount point for an empty inbox. The manual says to start it after its mounts.
+A watcher that [starts while its share is away](watcher-started-without-its-share.md) still misses it.
 
 **Test.** `ManifestIndexTest.aShareThatIsAwayHidesItsManifestsAndTakesNoneBack`.

@@ -65,7 +65,7 @@ final class WatchedExposures {
   private final WatcherReport report;
   private final IngestOutput output;
   private final Set<String> saidLeftOut = new HashSet<>();
-  private final Ballots ballots = new Ballots();
+  private final BallotChoices ballots = new BallotChoices();
   private Optional<OpenChips> open = Optional.empty();
 
   /** By exposure, the look at which it had no chip that could be sent. */

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import skytile.world.KnownBug;
 
 class ManifestIndexTest {
   @TempDir Path dir;
@@ -144,6 +145,19 @@ class ManifestIndexTest {
     Files.delete(link);
     assertThat(seesAll(index)).isTrue();
     assertThat(index.byId).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "watcher-started-without-its-share", fails = "a restarted watcher sees all")
+  void aWatcherThatIsRestartedWhileItsShareIsAwayStillMissesIt() throws IOException {
+    Path inbox = Files.createDirectory(dir.resolve("inbox"));
+    seal(dir.resolve("share"), "e1", 1);
+    Files.createSymbolicLink(inbox.resolve("raft"), dir.resolve("share"));
+    new ManifestIndex(inbox, nanos::get).look();
+    Files.move(dir.resolve("share"), dir.resolve("away"));
+    assertThat(seesAll(new ManifestIndex(inbox, nanos::get)))
+        .as("a restarted watcher sees all")
+        .isFalse();
   }
 
   private static boolean seesAll(ManifestIndex index) {

@@ -8,7 +8,7 @@ import skytile.table.ExposureStamp;
 import skytile.telescope.Ballot.Leading;
 
 /** Keeps a watcher's choice in each {@link Ballot} in step with what the leader holds. */
-final class Ballots {
+final class BallotChoices {
   private record Choice(Ballot ballot, Optional<ExposureStamp> winner) {}
 
   private final Map<Long, Leading> leading = new HashMap<>();
