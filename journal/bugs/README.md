@@ -6,15 +6,31 @@ Each file says how a bug was found, its cause, its fix and its test. [Some cause
 
 These are [the known issues](../../README.md#known-issues).
 
+- [watcher-started-without-its-share](watcher-started-without-its-share.md)
+- [cut-off-watcher-counts-as-dead](cut-off-watcher-counts-as-dead.md)
+- [plain-contradictions-still-pass](plain-contradictions-still-pass.md)
+- [javascript-client-commits-past-the-end](javascript-client-commits-past-the-end.md)
+- [old-mirror-gives-a-timeline-other-offsets](old-mirror-gives-a-timeline-other-offsets.md)
+- [stranger-moves-an-anonymous-group](stranger-moves-an-anonymous-group.md)
+- [pattern-subscriptions-stop-coordinators](pattern-subscriptions-stop-coordinators.md)
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
-- [kafka-waits-for-its-counts](kafka-waits-for-its-counts.md)
+- [backlog-reaches-many-subscribers-late](backlog-reaches-many-subscribers-late.md)
+- [stock-consumer-waits-for-a-frozen-node](stock-consumer-waits-for-a-frozen-node.md)
+- [fetch-that-outlasts-its-timeout-never-ends](fetch-that-outlasts-its-timeout-never-ends.md)
+- [lost-nodes-readers-all-move-to-the-next](lost-nodes-readers-all-move-to-the-next.md)
 - [flooding-group-delays-the-others](flooding-group-delays-the-others.md)
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)
 - [replica-slow-for-another-cause](replica-slow-for-another-cause.md)
-- [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
 - [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
-- [densest-field-waits-for-more-memory](densest-field-waits-for-more-memory.md)
 - [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
+- [sound-backup-refused-after-topics-are-remade](sound-backup-refused-after-topics-are-remade.md)
+- [old-mirror-refuses-a-pinned-digest](old-mirror-refuses-a-pinned-digest.md)
+- [latest-schema-cannot-read-old-alerts](latest-schema-cannot-read-old-alerts.md)
+- [healing-nodes-are-not-reachable](healing-nodes-are-not-reachable.md)
+- [late-exposure-hides-tonights-outbursts](late-exposure-hides-tonights-outbursts.md)
+- [catalog-of-5.0-cannot-be-added-again](catalog-of-5.0-cannot-be-added-again.md)
+- [schema-text-gives-the-old-rise-rate](schema-text-gives-the-old-rise-rate.md)
+- [lone-node-stopped-saving](lone-node-stopped-saving.md)
 - [node-vanished-in-backup](node-vanished-in-backup.md)
 
 ## Closed, with a limit that stays
@@ -114,6 +130,12 @@ Each file says why no fix can go further.
 - [second-load-replaces-the-first](second-load-replaces-the-first.md)
 - [stuck-restore-advises-go-on](stuck-restore-advises-go-on.md)
 - [upgrade-deletes-a-load-of-3-0-0](upgrade-deletes-a-load-of-3-0-0.md)
+- [backup-drops-a-declaration-its-source-lacks](backup-drops-a-declaration-its-source-lacks.md)
+- [daily-backup-ends-the-way-back-to-4.1](daily-backup-ends-the-way-back-to-4.1.md)
+- [export-with-a-gap-is-not-loaded](export-with-a-gap-is-not-loaded.md)
+- [loaded-export-loses-missing-chips](loaded-export-loses-missing-chips.md)
+- [mirror-without-a-catalog-gives-no-backup](mirror-without-a-catalog-gives-no-backup.md)
+- [promoted-plan-cannot-be-replanned](promoted-plan-cannot-be-replanned.md)
 
 ### Clients
 
@@ -220,6 +242,41 @@ Each file says why no fix can go further.
 - [typing-error-in-kafka-topics-passes](typing-error-in-kafka-topics-passes.md)
 - [unshared-topic](unshared-topic.md)
 - [upgraded-positions-topic-does-not-sync](upgraded-positions-topic-does-not-sync.md)
+- [anonymous-patterns-fill-every-logins-store](anonymous-patterns-fill-every-logins-store.md)
+- [full-disk-stops-a-nodes-partitions](full-disk-stops-a-nodes-partitions.md)
+- [full-disk-stops-kafka-partitions](full-disk-stops-kafka-partitions.md)
+- [full-login-refuses-its-groups](full-login-refuses-its-groups.md)
+- [group-behind-at-the-backup-skips](group-behind-at-the-backup-skips.md)
+- [group-remove-denies-its-group](group-remove-denies-its-group.md)
+- [handover-skips-a-mirrors-consumer](handover-skips-a-mirrors-consumer.md)
+- [json-topic-with-own-columns-never-answers](json-topic-with-own-columns-never-answers.md)
+- [json-topic-with-own-columns-stops-nodes](json-topic-with-own-columns-stops-nodes.md)
+- [kafka-python-never-reads-a-new-topic](kafka-python-never-reads-a-new-topic.md)
+- [kafka-waits-for-its-counts](kafka-waits-for-its-counts.md)
+- [large-group-never-forms](large-group-never-forms.md)
+- [listing-many-topics-stops-node](listing-many-topics-stops-node.md)
+- [mirrormaker-stops-at-a-large-alert](mirrormaker-stops-at-a-large-alert.md)
+- [mirrors-handover-gives-one-offset-two-alerts](mirrors-handover-gives-one-offset-two-alerts.md)
+- [new-protocol-consumer-dies-at-a-restore](new-protocol-consumer-dies-at-a-restore.md)
+- [offset-past-the-end-skips-a-new-surveys-alerts](offset-past-the-end-skips-a-new-surveys-alerts.md)
+- [one-wide-commit-stalls-other-logins-groups](one-wide-commit-stalls-other-logins-groups.md)
+- [pattern-misses-a-new-topic](pattern-misses-a-new-topic.md)
+- [promoting-an-upgraded-mirror-passes-the-handover](promoting-an-upgraded-mirror-passes-the-handover.md)
+- [reading-all-commits-stops-node](reading-all-commits-stops-node.md)
+- [remade-topic-reuses-offsets](remade-topic-reuses-offsets.md)
+- [removed-group-still-makes-a-topic](removed-group-still-makes-a-topic.md)
+- [restore-asks-for-the-handover-it-was-given](restore-asks-for-the-handover-it-was-given.md)
+- [rewound-mirror-of-4.1-keeps-its-old-offsets](rewound-mirror-of-4.1-keeps-its-old-offsets.md)
+- [rounded-commit-holds-a-batch-job-for-ever](rounded-commit-holds-a-batch-job-for-ever.md)
+- [second-restore-under-a-slow-clock](second-restore-under-a-slow-clock.md)
+- [seek-by-time-throws-on-notices](seek-by-time-throws-on-notices.md)
+- [slower-clock-stalls-a-group](slower-clock-stalls-a-group.md)
+- [stand-in-skips-the-first-notice](stand-in-skips-the-first-notice.md)
+- [stock-consumer-skips-after-a-restore](stock-consumer-skips-after-a-restore.md)
+- [topic-churn-refuses-uploads](topic-churn-refuses-uploads.md)
+- [topic-misses-new-exposures-after-a-fork](topic-misses-new-exposures-after-a-fork.md)
+- [wide-topic-of-long-histories-stops-node](wide-topic-of-long-histories-stops-node.md)
+- [wrong-clock-expires-commits](wrong-clock-expires-commits.md)
 
 ### The log, its voters and `go-on`
 
@@ -282,6 +339,15 @@ Each file says why no fix can go further.
 - [two-go-ons-share-a-term](two-go-ons-share-a-term.md)
 - [voter-that-missed-a-change-never-votes](voter-that-missed-a-change-never-votes.md)
 - [votes-stay-in-one-zone](votes-stay-in-one-zone.md)
+- [late-upload-misnames-a-groups-file](late-upload-misnames-a-groups-file.md)
+- [lost-decision-at-a-home-without-a-voter](lost-decision-at-a-home-without-a-voter.md)
+- [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
+- [resend-cannot-send-what-go-on-cut](resend-cannot-send-what-go-on-cut.md)
+- [rival-gets-425-without-the-wait](rival-gets-425-without-the-wait.md)
+- [rolled-back-node-without-a-vote-ignores-calls](rolled-back-node-without-a-vote-ignores-calls.md)
+- [rolled-back-voter-ignores-calls](rolled-back-voter-ignores-calls.md)
+- [rolled-back-voter-leads-again](rolled-back-voter-leads-again.md)
+- [upgrade-forgets-that-ids-are-lost](upgrade-forgets-that-ids-are-lost.md)
 
 ### Mirrors, relays and promotion
 
@@ -325,6 +391,12 @@ Each file says why no fix can go further.
 - [stale-upstream-takes-a-mirrors-column](stale-upstream-takes-a-mirrors-column.md)
 - [upgraded-mirror-halts-old-clusters-kafka](upgraded-mirror-halts-old-clusters-kafka.md)
 - [upgraded-mirrors-next-fails-at-an-old-node](upgraded-mirrors-next-fails-at-an-old-node.md)
+- [mirror-denies-a-new-catalog](mirror-denies-a-new-catalog.md)
+- [mirror-lists-a-short-range-of-time](mirror-lists-a-short-range-of-time.md)
+- [mirror-shows-a-lost-withdrawal-for-ever](mirror-shows-a-lost-withdrawal-for-ever.md)
+- [notices-stay-with-a-lost-mirror](notices-stay-with-a-lost-mirror.md)
+- [promotion-despite-damage-voids-the-receipts](promotion-despite-damage-voids-the-receipts.md)
+- [promotion-does-not-check-its-tiles](promotion-does-not-check-its-tiles.md)
 
 ### Nodes, disks and replicas
 
@@ -373,6 +445,14 @@ Each file says why no fix can go further.
 - [unreadable-history-passes-after-30-s](unreadable-history-passes-after-30-s.md)
 - [unsynced-rename-trusted-after-restart](unsynced-rename-trusted-after-restart.md)
 - [waiting-decision-blocks-uploads](waiting-decision-blocks-uploads.md)
+- [callbacks-fault-is-swallowed](callbacks-fault-is-swallowed.md)
+- [deleted-heads-are-not-made-again](deleted-heads-are-not-made-again.md)
+- [densest-field-waits-for-more-memory](densest-field-waits-for-more-memory.md)
+- [log-says-wait-null](log-says-wait-null.md)
+- [lost-heads-are-not-made-again](lost-heads-are-not-made-again.md)
+- [rollout-deletes-a-pod-while-another-is-down](rollout-deletes-a-pod-while-another-is-down.md)
+- [spool-keeps-nothing-when-ids-have-gaps](spool-keeps-nothing-when-ids-have-gaps.md)
+- [status-fails-just-after-a-start](status-fails-just-after-a-start.md)
 
 ### Reading tables
 
@@ -435,6 +515,27 @@ Each file says why no fix can go further.
 - [votable-outer-params-are-ignored](votable-outer-params-are-ignored.md)
 - [votable-writes-raw-log-line](votable-writes-raw-log-line.md)
 - [zero-bytes-in-csv-skipped](zero-bytes-in-csv-skipped.md)
+- [avro-doc-before-name-is-of-no-column](avro-doc-before-name-is-of-no-column.md)
+- [catalog-decimal-ids-rounded](catalog-decimal-ids-rounded.md)
+- [catalog-name-cut-at-a-bracket](catalog-name-cut-at-a-bracket.md)
+- [catalog-names-that-differ-by-case](catalog-names-that-differ-by-case.md)
+- [catalog-row-without-a-position](catalog-row-without-a-position.md)
+- [catalog-second-table-has-no-way-in](catalog-second-table-has-no-way-in.md)
+- [catalog-unsigned-ids-rounded](catalog-unsigned-ids-rounded.md)
+- [catalog-whole-reals-stay-double](catalog-whole-reals-stay-double.md)
+- [degrees-of-both-pass-under-hours](degrees-of-both-pass-under-hours.md)
+- [fits-blank-null-read-as-zero](fits-blank-null-read-as-zero.md)
+- [manifest-time-ignores-the-surveys-scale](manifest-time-ignores-the-surveys-scale.md)
+- [other-columns-unit-refuses-the-catalog](other-columns-unit-refuses-the-catalog.md)
+- [own-flux-and-its-error-are-split](own-flux-and-its-error-are-split.md)
+- [own-flux-column-keeps-its-unit](own-flux-column-keeps-its-unit.md)
+- [own-flux-in-count-or-ab-is-kept](own-flux-in-count-or-ab-is-kept.md)
+- [radius-unit-in-its-own-name-ignored](radius-unit-in-its-own-name-ignored.md)
+- [simulated-table-converted-twice](simulated-table-converted-twice.md)
+- [stellar-radius-refuses-the-catalog](stellar-radius-refuses-the-catalog.md)
+- [stellar-radius-taken-for-a-cone](stellar-radius-taken-for-a-cone.md)
+- [survey-unit-splits-a-pair](survey-unit-splits-a-pair.md)
+- [survey-units-silence-the-guards](survey-units-silence-the-guards.md)
 
 ### Requests, streams and look-ups
 
@@ -541,7 +642,6 @@ Each file says why no fix can go further.
 - [tap-jobs-evicted-before-they-are-fetched](tap-jobs-evicted-before-they-are-fetched.md)
 - [tap-jobs-in-astroquery](tap-jobs-in-astroquery.md)
 - [tap-order-by-takes-the-wrong-column](tap-order-by-takes-the-wrong-column.md)
-- [latest-schema-cannot-read-old-alerts](latest-schema-cannot-read-old-alerts.md)
 - [text-on-a-boundary-line-ignored](text-on-a-boundary-line-ignored.md)
 - [true-remark-about-a-flux-refuses-it](true-remark-about-a-flux-refuses-it.md)
 - [remark-on-the-gain-refused](remark-on-the-gain-refused.md)
@@ -564,6 +664,13 @@ Each file says why no fix can go further.
 - [wide-page-of-objects-ends-the-node](wide-page-of-objects-ends-the-node.md)
 - [withdrawn-pile-up-ends-the-node](withdrawn-pile-up-ends-the-node.md)
 - [xml-answers-flood-the-collector](xml-answers-flood-the-collector.md)
+- [highest-source-stops-replays](highest-source-stops-replays.md)
+- [matches-of-wide-catalogues-stop-node](matches-of-wide-catalogues-stop-node.md)
+- [null-rows-in-arrow-stop-node](null-rows-in-arrow-stop-node.md)
+- [one-clients-filters-hold-up-all-streams](one-clients-filters-hold-up-all-streams.md)
+- [resume-after-the-highest-id-repeats](resume-after-the-highest-id-repeats.md)
+- [stream-from-the-upgrade-has-no-pin](stream-from-the-upgrade-has-no-pin.md)
+- [stream-resumes-on-a-replaced-catalog](stream-resumes-on-a-replaced-catalog.md)
 
 ### Secrets and commands
 
@@ -740,6 +847,57 @@ Each file says why no fix can go further.
 - [whole-exposure-taken-for-a-chip](whole-exposure-taken-for-a-chip.md)
 - [whole-sealed-folder-held-as-a-piece](whole-sealed-folder-held-as-a-piece.md)
 - [whole-sealed-rafts-held-by-quiet-chips](whole-sealed-rafts-held-by-quiet-chips.md)
+- [bad-own-column-holds-the-survey](bad-own-column-holds-the-survey.md)
+- [cancelled-skip-still-gives-the-exposure-up](cancelled-skip-still-gives-the-exposure-up.md)
+- [chip-called-missing-is-saved](chip-called-missing-is-saved.md)
+- [chip-without-a-table-counts-as-quiet](chip-without-a-table-counts-as-quiet.md)
+- [chips-manifest-takes-what-is-sound](chips-manifest-takes-what-is-sound.md)
+- [chips-of-5.0-logs-miss-earlier-units](chips-of-5.0-logs-miss-earlier-units.md)
+- [chips-resent-under-a-later-camera-wait-for-ever](chips-resent-under-a-later-camera-wait-for-ever.md)
+- [chips-saved-in-a-rolling-upgrade-cannot-come-back](chips-saved-in-a-rolling-upgrade-cannot-come-back.md)
+- [given-up-exposure-displaces-lost-ones](given-up-exposure-displaces-lost-ones.md)
+- [idle-watcher-frozen-counts-as-dead](idle-watcher-frozen-counts-as-dead.md)
+- [ingest-exits-0-without-a-chip](ingest-exits-0-without-a-chip.md)
+- [ingest-exits-0-without-a-coverage](ingest-exits-0-without-a-coverage.md)
+- [ingest-misses-units-that-another-file-cannot-have](ingest-misses-units-that-another-file-cannot-have.md)
+- [ingest-of-a-folder-stops-at-a-saved-file](ingest-of-a-folder-stops-at-a-saved-file.md)
+- [killed-watcher-saves-short](killed-watcher-saves-short.md)
+- [late-chip-beyond-the-camera-blocks-the-resend](late-chip-beyond-the-camera-blocks-the-resend.md)
+- [late-coverage-is-acknowledged](late-coverage-is-acknowledged.md)
+- [late-coverage-of-a-second-watcher-blocks-the-resend](late-coverage-of-a-second-watcher-blocks-the-resend.md)
+- [missing-line-holds-the-deadline](missing-line-holds-the-deadline.md)
+- [new-exposure-under-a-lost-id-skips-checks](new-exposure-under-a-lost-id-skips-checks.md)
+- [new-leader-forgets-watchers](new-leader-forgets-watchers.md)
+- [one-faulty-file-loses-sound-chips](one-faulty-file-loses-sound-chips.md)
+- [own-flux-of-5.0-by-two-watchers-cannot-come-back](own-flux-of-5.0-by-two-watchers-cannot-come-back.md)
+- [paused-node-saves-short](paused-node-saves-short.md)
+- [resend-misses-an-earlier-time-scale](resend-misses-an-earlier-time-scale.md)
+- [resend-refused-under-a-later-camera-and-column](resend-refused-under-a-later-camera-and-column.md)
+- [resent-chips-fail-under-a-later-camera](resent-chips-fail-under-a-later-camera.md)
+- [resent-chips-miss-a-repeated-camera](resent-chips-miss-a-repeated-camera.md)
+- [rewritten-table-holds-a-chip-already-sent](rewritten-table-holds-a-chip-already-sent.md)
+- [rsync-deletes-the-receipts](rsync-deletes-the-receipts.md)
+- [seal-misses-the-id-of-a-table-in-counts](seal-misses-the-id-of-a-table-in-counts.md)
+- [seal-mjd-is-no-longer-tai](seal-mjd-is-no-longer-tai.md)
+- [seal-passes-a-part-file-beside-loose-chips](seal-passes-a-part-file-beside-loose-chips.md)
+- [second-coverage-is-not-awaited](second-coverage-is-not-awaited.md)
+- [skip-leaves-the-watcher-waiting](skip-leaves-the-watcher-waiting.md)
+- [skipped-row-keeps-its-limit](skipped-row-keeps-its-limit.md)
+- [skipped-row-stops-a-camera-with-coverage](skipped-row-stops-a-camera-with-coverage.md)
+- [spaced-table-of-5.0-cannot-come-back](spaced-table-of-5.0-cannot-come-back.md)
+- [survey-in-utc-makes-a-rival](survey-in-utc-makes-a-rival.md)
+- [two-coverages-miss-earlier-units](two-coverages-miss-earlier-units.md)
+- [two-watchers-blow-up-the-log](two-watchers-blow-up-the-log.md)
+- [unlisted-file-gets-the-wrong-advice](unlisted-file-gets-the-wrong-advice.md)
+- [vanished-share-counts-as-silence](vanished-share-counts-as-silence.md)
+- [vanished-subfolder-counts-as-silence](vanished-subfolder-counts-as-silence.md)
+- [watcher-blind-to-a-link-made-early](watcher-blind-to-a-link-made-early.md)
+- [watcher-blind-to-a-reused-inode](watcher-blind-to-a-reused-inode.md)
+- [watcher-finds-a-folder-past-the-deadline](watcher-finds-a-folder-past-the-deadline.md)
+- [watchers-lone-coverage-is-lost](watchers-lone-coverage-is-lost.md)
+- [wrong-chip-takes-a-sound-one](wrong-chip-takes-a-sound-one.md)
+- [wrong-first-chip-refuses-the-rest](wrong-first-chip-refuses-the-rest.md)
+- [wrong-time-at-one-watcher-stops-the-survey](wrong-time-at-one-watcher-stops-the-survey.md)
 
 ### The web page
 
@@ -756,3 +914,6 @@ Each file says why no fix can go further.
 - [page-small-faults](page-small-faults.md)
 - [page-summary-of-a-twin](page-summary-of-a-twin.md)
 - [page-verdict-of-another-night](page-verdict-of-another-night.md)
+- [page-download-lacks-a-new-withdrawal](page-download-lacks-a-new-withdrawal.md)
+- [page-keeps-a-lost-withdrawal](page-keeps-a-lost-withdrawal.md)
+- [page-tables-are-cut](page-tables-are-cut.md)
