@@ -44,7 +44,7 @@ One that the copy has seen, but without a commit for a partition, [starts at the
 | A stand-in that is out of range | right | right |
 
 We chose the last. The client fetches at the stand-in, is refused, and asks that node on that connection for the beginning or the end. The stand-in itself names the exposure at which the copy was made, so the node needs no word from the coordinator.
-Only a group with members gets one, so tools see no commit.
+**Only Java's client gets one,** since [librdkafka could not commit after it](bugs/stand-in-stops-librdkafkas-commits.md). The others are told the beginning. Only a group with members gets either, so tools see no commit.
 
 The doubt must end, or new groups would start ever further back. It lasts three days, which coordinators count down by the hour. Exposure ids can jump, and clocks be wrong.
 

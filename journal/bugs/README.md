@@ -277,6 +277,7 @@ Each file says why no fix can go further.
 - [topic-misses-new-exposures-after-a-fork](topic-misses-new-exposures-after-a-fork.md)
 - [wide-topic-of-long-histories-stops-node](wide-topic-of-long-histories-stops-node.md)
 - [wrong-clock-expires-commits](wrong-clock-expires-commits.md)
+- [stand-in-stops-librdkafkas-commits](stand-in-stops-librdkafkas-commits.md)
 
 ### The log, its voters and `go-on`
 

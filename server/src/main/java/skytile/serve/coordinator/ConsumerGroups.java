@@ -84,6 +84,12 @@ public final class ConsumerGroups implements AutoCloseable {
 
   /** The coordinator takes only the header and the address from it. */
   public static RequestContext contextOf(RequestHeader header, InetAddress client) {
+    return contextOf(header, client, ClientInformation.EMPTY);
+  }
+
+  /** The same for a client that has named its software. */
+  public static RequestContext contextOf(
+      RequestHeader header, InetAddress client, ClientInformation software) {
     SecurityProtocol protocol = SecurityProtocol.PLAINTEXT;
     return new RequestContext(
         header,
@@ -92,7 +98,7 @@ public final class ConsumerGroups implements AutoCloseable {
         KafkaPrincipal.ANONYMOUS,
         ListenerName.forSecurityProtocol(protocol),
         protocol,
-        ClientInformation.EMPTY,
+        software,
         false);
   }
 

@@ -156,7 +156,7 @@ record CommitAnswers(KafkaFront front, LoginsGroups groups) {
         .inheritance()
         .doubt()
         .filter(_ -> lacksOne && mayHaveMembers(group))
-        .map(it -> StandIns.after(it.beganAfter(group)))
+        .map(it -> StandIns.forClient(groups.context().clientInformation, it.beganAfter(group)))
         .orElse(OffsetFetchResponse.INVALID_OFFSET);
   }
 

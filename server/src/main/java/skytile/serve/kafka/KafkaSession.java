@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
@@ -58,6 +59,7 @@ final class KafkaSession implements AutoCloseable {
   private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
   private final SaslLogin login;
   private final IgnoredAssignment ignored;
+  private ClientInformation software = ClientInformation.EMPTY;
   private Holder client;
   private OpenPartitions partitions;
   private Limiter.Permit slot;
@@ -130,7 +132,12 @@ final class KafkaSession implements AutoCloseable {
 
   private ApiMessage handle(KafkaRequest request, KafkaAnswer answer) {
     return switch (request.body()) {
-      case ApiVersionsRequest _ -> request.versions();
+      case ApiVersionsRequest it -> {
+        software =
+            new ClientInformation(
+                it.data().clientSoftwareName(), it.data().clientSoftwareVersion());
+        yield request.versions();
+      }
       case SaslHandshakeRequest it -> login.begin(it);
       case SaslAuthenticateRequest it -> authenticate(it.data().authBytes());
       default -> serve(request, login.name(), answer);
@@ -161,7 +168,7 @@ final class KafkaSession implements AutoCloseable {
       default ->
           new GroupAnswers(
                   front,
-                  ConsumerGroups.contextOf(request.header(), address),
+                  ConsumerGroups.contextOf(request.header(), address, software),
                   name,
                   abandoned,
                   limits.idle())

@@ -1,5 +1,6 @@
 package skytile.serve.kafka;
 
+import org.apache.kafka.common.network.ClientInformation;
 import skytile.exposure.Ids;
 
 /**
@@ -23,6 +24,14 @@ final class StandIns {
   /** For a group that began after this exposure was decided. */
   static long after(long exposureId) {
     return FIRST + (exposureId << SPARE_BITS) + (1 << (SPARE_BITS - 1));
+  }
+
+  /**
+   * The same, or the beginning for any but Kafka's own client. librdkafka commits no offset below
+   * the one that it was told, and its bindings go by many names.
+   */
+  static long forClient(ClientInformation software, long exposureId) {
+    return software.softwareName().equals("apache-kafka-java") ? after(exposureId) : 0;
   }
 
   static boolean include(long offset) {

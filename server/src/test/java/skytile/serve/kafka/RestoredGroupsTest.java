@@ -80,7 +80,7 @@ class RestoredGroupsTest {
   }
 
   @Test
-  void aForgottenGroupOfLibrdkafkaGetsItsDueWithNoSetting() throws Exception {
+  void aForgottenGroupOfLibrdkafkaSkipsNothingWithNoSettingAndCanCommit() throws Exception {
     expose(4);
     restore(2, 3);
     expose(2);
@@ -88,7 +88,11 @@ class RestoredGroupsTest {
     List<Kcat.Read> got = Kcat.toEnd(fronts.addresses(), "-G", "g", "alerts");
 
     for (int part = 0; part < ALL.size(); part++) {
-      assertThat(Kcat.values(got, part)).isEqualTo(survey.values(part, ALL.size(), 3));
+      assertThat(Kcat.values(got, part)).isEqualTo(survey.values(part, ALL.size(), 1));
+    }
+    try (var admin = fronts.admin(Map.of())) {
+      assertThat(admin.listConsumerGroupOffsets("g").partitionsToOffsetAndMetadata().get())
+          .hasSize(ALL.size());
     }
   }
 
