@@ -73,12 +73,16 @@ public record KafkaFront(
    * ApiException} that sends the client to look again.
    */
   ServedTopic led(String name, int partition) {
-    ServedTopic topic =
-        find(name, partition).orElseThrow(Errors.UNKNOWN_TOPIC_OR_PARTITION::exception);
+    ServedTopic topic = require(name, partition);
     if (view.get().leaderOf(topic, partition) != self) {
       throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
     }
     return topic;
+  }
+
+  /** The same, whichever node leads it. */
+  ServedTopic require(String name, int partition) {
+    return find(name, partition).orElseThrow(Errors.UNKNOWN_TOPIC_OR_PARTITION::exception);
   }
 
   /** The topic, if it has that partition. */

@@ -160,7 +160,7 @@ final class KafkaSession implements AutoCloseable {
     return switch (request.body()) {
       case MetadataRequest it -> new MetadataAnswers(front, view()).metadata(it, answer);
       case FindCoordinatorRequest it -> new MetadataAnswers(front, view()).coordinator(it);
-      case ListOffsetsRequest it -> new OffsetAnswers(front, partitions).list(it);
+      case ListOffsetsRequest it -> new OffsetAnswers(front, partitions, abandoned).list(it);
       case FetchRequest it -> fetch(it.data(), answer);
       case ProduceRequest it -> ToolAnswers.refuse(it.data());
       case DescribeConfigsRequest it -> ToolAnswers.configs(it.data(), front, limits);

@@ -1,6 +1,9 @@
 package skytile.serve.kafka;
 
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
@@ -8,20 +11,38 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartit
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import skytile.cluster.Timeouts;
+import skytile.publish.topic.FutureWaits;
 import skytile.publish.topic.ServedTopic;
+import skytile.world.Futures;
+import skytile.world.Unavailable;
 
-/** Answers one request for offsets. */
+/**
+ * Answers one request for offsets. librdkafka hands any error of it to its caller, so a node
+ * answers whether or not it leads the partition, and waits if it cannot tell yet.
+ */
 final class OffsetAnswers {
+  /** With one more try, it is still under the 30 s that stock clients wait for an answer. */
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+
   private final KafkaFront front;
   private final OpenPartitions open;
-  private final long deadlineNanos = System.nanoTime() + FreshOffsets.PATIENCE.toNanos();
+  private final CompletableFuture<?> abandoned;
+  private final long beganNanos = System.nanoTime();
+  private long deadlineNanos;
 
   /** With all that any node had served before the request, so that a lag is never understated. */
-  private final FreshOffsets fresh;
+  private FreshOffsets fresh;
 
-  OffsetAnswers(KafkaFront front, OpenPartitions open) {
+  OffsetAnswers(KafkaFront front, OpenPartitions open, CompletableFuture<?> abandoned) {
     this.front = front;
     this.open = open;
+    this.abandoned = abandoned;
+    beginTry();
+  }
+
+  private void beginTry() {
+    deadlineNanos = System.nanoTime() + FreshOffsets.PATIENCE.toNanos();
     fresh = new FreshOffsets(front.topics()::lastDecided);
   }
 
@@ -35,8 +56,7 @@ final class OffsetAnswers {
           if (request.duplicatePartitions().contains(partitionOf(topic.name(), asked))) {
             throw Errors.INVALID_REQUEST.exception();
           }
-          fill(found, topic.name(), asked);
-
+          keepTrying(() -> fill(found, topic.name(), asked));
         } catch (RuntimeException e) {
           found.setErrorCode(PartitionErrors.codeOf(e));
         }
@@ -47,6 +67,29 @@ final class OffsetAnswers {
     return answer;
   }
 
+  private void keepTrying(Runnable step) {
+    while (true) {
+      try {
+        step.run();
+        return;
+      } catch (RuntimeException e) {
+        if (!(Futures.cause(e) instanceof Unavailable) || !mayWait()) {
+          throw e;
+        }
+      }
+      FutureWaits.forAny(List.of(abandoned), Timeouts.RETRY.toNanos());
+      front.requireServing();
+      beginTry();
+    }
+  }
+
+  /** A client that gives up closes its connection, and so would lose its {@link Refusals}. */
+  private boolean mayWait() {
+    return System.nanoTime() - beganNanos < PATIENCE.toNanos()
+        && !abandoned.isDone()
+        && open.refusals().size() == 0;
+  }
+
   private static TopicPartition partitionOf(String topic, ListOffsetsPartition asked) {
     return new TopicPartition(topic, asked.partitionIndex());
   }
@@ -54,12 +97,11 @@ final class OffsetAnswers {
   private void fill(ListOffsetsPartitionResponse found, String name, ListOffsetsPartition asked) {
     int partition = asked.partitionIndex();
     Optional<Long> safeEnd = open.refusals().endOf(partitionOf(name, asked));
-    // Even if the partition has moved meanwhile, since its next leader knows of no refusal.
     if (asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP && safeEnd.isPresent()) {
       found.setOffset(safeEnd.get());
       return;
     }
-    ServedTopic topic = front.led(name, partition);
+    ServedTopic topic = front.require(name, partition);
     if (asked.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
       found.setOffset(topic.offsetsThrough(0, deadlineNanos).start());
     } else if (asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {

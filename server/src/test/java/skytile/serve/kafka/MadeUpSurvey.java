@@ -25,6 +25,7 @@ import skytile.publish.pull.PulledAlert;
 import skytile.publish.pull.Subscriptions;
 import skytile.publish.pull.WantedAlerts;
 import skytile.publish.topic.SurveyHistory;
+import skytile.world.Unavailable;
 
 /** A survey in memory that a test can fork. Its alerts are random bytes, and no filter applies. */
 public final class MadeUpSurvey implements SurveyHistory, Subscriptions {
@@ -42,6 +43,7 @@ public final class MadeUpSurvey implements SurveyHistory, Subscriptions {
   private int openPulls;
   private int alertPulls;
   private long servedByOthers;
+  private int failingReads;
 
   static long millisOf(long exposureId) {
     return (61_000 + exposureId - 40_587) * 86_400_000;
@@ -93,6 +95,11 @@ public final class MadeUpSurvey implements SurveyHistory, Subscriptions {
     servedByOthers = exposureId;
   }
 
+  /** So many quorum reads of the last exposure find no leader. */
+  synchronized void failNextReads(int reads) {
+    failingReads = reads;
+  }
+
   synchronized int openPulls() {
     return openPulls;
   }
@@ -119,6 +126,10 @@ public final class MadeUpSurvey implements SurveyHistory, Subscriptions {
 
   @Override
   public synchronized CompletableFuture<Long> lastDecided() {
+    if (failingReads > 0) {
+      failingReads--;
+      return CompletableFuture.failedFuture(new Unavailable("no node leads"));
+    }
     return CompletableFuture.completedFuture((long) exposures.size());
   }
 
