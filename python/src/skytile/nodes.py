@@ -17,12 +17,16 @@ import urllib3
 
 from .connection import Node
 from .errors import SurveyBehind, Unavailable, of_answer
+from .node_order import NodeOrder, first_fit
 from .node_watch import NodeWatch
 from .trust import Trust
 
 LOG = logging.getLogger("skytile")
 
 MAX_PAUSE_SECONDS = 2.0
+
+_OTHERS_IN_VIEW = 8
+"""Only some of a large cluster, which would be flooded while all its nodes say no."""
 
 T = TypeVar("T")
 
@@ -52,7 +56,7 @@ class Nodes:
             raise ValueError(f"give the nodes' URLs, such as http://127.0.0.1:7400, not {urls}")
         self._urls = [url.rstrip("/") for url in urls]
         self.slowness_allowance = silence if len(urls) > 1 else float("inf")
-        self._turn = random.randrange(len(urls))
+        self._order = NodeOrder(self._urls, random.randrange(len(urls)))
         self.streamed = streamed
         self._trust = Trust(ca)
         self._silence = silence
@@ -76,26 +80,31 @@ class Nodes:
 
     @property
     def current(self) -> str:
-        return self._urls[self._turn % len(self._urls)]
+        return self._order.urls[0]
 
-    def pass_over(self, why: object) -> None:
+    def pass_over(self, why: object, *, is_first: bool = True) -> None:
+        """The first of a row of failures leads to any of the near nodes that are fit.
+
+        So a lost node's readers spread over them. Later ones try every node once in a round.
+        """
         refuge, self._watch.refuge = self._watch.refuge, None
         why = "it is dead, frozen or cut off" if refuge else why
         LOG.warning("%s failed, so trying the next node: %s", self.current, why)
-        self._turn = self._urls.index(refuge) if refuge else self._turn + 1
+        if is_first and len(others := self._order.draw_others()[:_OTHERS_IN_VIEW]) > 1:
+            refuge = first_fit(others, self._is_fit) or refuge
+        self._order.move_on()
+        self.keep_to(refuge or self.current)
 
     def keep_to(self, url: str) -> None:
-        self._turn = self._urls.index(url)
+        self._order.move_to(url)
 
     def start_at_part(self, index: int, count: int) -> None:
         """A part lies on the nodes that are as far through the list as it is through the stream."""
-        nodes = len(self._urls)
-        self._turn = (index * nodes + self._turn % nodes) // max(1, count)
+        nodes, any_place = len(self._urls), self._urls.index(self.current)
+        self._order = NodeOrder(self._urls, (index * nodes + any_place) // max(1, count) % nodes)
 
     def _candidates(self) -> list[str]:
-        """Only some of a large cluster, which would be flooded while all its nodes say no."""
-        count = len(self._urls)
-        return [self._urls[(self._turn + step) % count] for step in range(min(count, 9))]
+        return self._order.urls[: 1 + _OTHERS_IN_VIEW]
 
     def _is_fit(self, url: str) -> bool:
         """A release without the route answers 404, which shows that it runs."""
@@ -137,7 +146,7 @@ class Nodes:
 
         A survey that is only behind a position is given the time of an outage, if that is longer.
         """
-        start, is_behind = time.monotonic(), False
+        start, is_behind, is_first = time.monotonic(), False, True
         pause = 0.1
         while True:
             for _ in self._urls:
@@ -148,10 +157,11 @@ class Nodes:
                     if not is_behind:
                         LOG.warning("waiting for the survey to catch up: %s", last)
                     is_behind, patience = True, max(patience, outage)
-                    self._turn += 1
+                    self._order.move_on()
                 except _FAILURES as failure:
                     last = f"{self.current}: {failure}"
-                    self.pass_over(failure)
+                    self.pass_over(failure, is_first=is_first)
+                is_first = False
             if time.monotonic() + pause > start + patience:
                 raise Unavailable(f"no node answered in {patience:g} s; the last was {last}")
             time.sleep(pause)

@@ -112,6 +112,7 @@ class ChipSender:
 
     def _until_saved(self, target: str, body: bytes, content_type: str) -> dict[str, Any]:
         end, last = time.monotonic() + self._patience, "no answer"
+        has_failed = False
         while (left := end - time.monotonic()) > 0:
             pause = _PAUSE_SECONDS
             try:
@@ -119,7 +120,8 @@ class ChipSender:
                 said = _said_by_a_node(answer)
             except (OSError, http.client.HTTPException, ValueError, Unavailable) as failure:
                 last = str(failure)
-                self._nodes.pass_over(failure)
+                self._nodes.pass_over(failure, is_first=not has_failed)
+                has_failed = True
             else:
                 if answer.status in (HTTPStatus.OK, HTTPStatus.CREATED):
                     return said

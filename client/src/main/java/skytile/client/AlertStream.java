@@ -63,6 +63,7 @@ public final class AlertStream implements AutoCloseable {
     this.untrusted = untrusted;
     this.subscription = subscription;
     watch = new NodeWatch(http, nodes, subscription.firstNode(), subscription.silence());
+    var _ = watch.drawOthers();
     connector = new StreamConnector(http, untrusted, watch, subscription, endpoints.groupToken());
     bookmark = new Bookmark(subscription);
     slowness = new SlowStreamDetector(subscription.silence());
@@ -226,7 +227,11 @@ public final class AlertStream implements AutoCloseable {
     String what = watch.node() + ": " + untrusted.failed(watch.node(), cause);
     drop();
     failures.incrementAndGet();
-    watch.moveOn();
+    if (tries == 1) {
+      watch.scatter();
+    } else {
+      watch.moveOn();
+    }
     slowness.moved();
     untrusted.requireANodeToTrust();
     if (System.nanoTime() - deadlineNanos > 0) {

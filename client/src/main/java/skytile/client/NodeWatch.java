@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Says which node a client waits for, and when that has died, frozen or lost its cluster. While a
@@ -32,7 +33,7 @@ final class NodeWatch {
   private static final int OTHERS_ASKED = 2;
 
   /** Bounds the questions that a large cluster gets while all its nodes say no. */
-  private static final int NODES_IN_VIEW = 9;
+  private static final int OTHERS_IN_VIEW = 8;
 
   private record Answer(boolean isFit, long nanos) {}
 
@@ -47,28 +48,50 @@ final class NodeWatch {
   }
 
   private final HttpClient http;
-  private final List<URI> nodes;
+  private final NodeOrder<URI> order;
+  private final boolean isAlone;
   private final Duration limit;
-  private final Map<Integer, Probe> probes = new HashMap<>();
-  private int turn;
-  private Optional<Integer> refuge = Optional.empty();
+  private final Map<URI, Probe> probes = new HashMap<>();
+  private Optional<URI> refuge = Optional.empty();
   private volatile boolean isAbandoned;
   private volatile long heardNanos = System.nanoTime();
 
   NodeWatch(HttpClient http, List<URI> nodes, int first, Duration limit) {
     this.http = http;
-    this.nodes = nodes;
     this.limit = limit;
-    this.turn = first % nodes.size();
+    order = new NodeOrder<>(nodes, first);
+    isAlone = nodes.size() == 1;
   }
 
   synchronized URI node() {
-    return nodes.get(turn);
+    return order.current();
+  }
+
+  /** From now on it asks the others in an order of its own. Gives those that it would like. */
+  synchronized List<URI> drawOthers() {
+    int untried = order.drawOthers(ThreadLocalRandom.current(), System.nanoTime());
+    return order.others(Math.min(untried, OTHERS_IN_VIEW));
+  }
+
+  /**
+   * For the first of a row of failures: goes to any of the near nodes that are fit, so that a lost
+   * node's readers spread over them. It takes a moment to find one.
+   */
+  void scatter() throws InterruptedException {
+    List<URI> others = drawOthers();
+    Optional<URI> near =
+        others.size() > 1
+            ? NodeRace.firstFit(others, node -> ask(node).thenApply(Answer::isFit))
+            : Optional.empty();
+    synchronized (this) {
+      refuge = near.or(() -> refuge);
+      moveOn();
+    }
   }
 
   /** Goes to the node that called for the move, or else to the next. */
   synchronized void moveOn() {
-    turn = refuge.orElse((turn + 1) % nodes.size());
+    refuge.ifPresentOrElse(order::moveTo, order::moveOn);
     refuge = Optional.empty();
   }
 
@@ -89,10 +112,10 @@ final class NodeWatch {
     }
     long nowNanos = System.nanoTime();
     long quietNanos = Math.min(nowNanos - sinceNanos, nowNanos - heardNanos);
-    if (nodes.size() == 1 || quietNanos < QUIET_NANOS) {
+    if (isAlone || quietNanos < QUIET_NANOS) {
       return false;
     }
-    Probe own = probe(turn, nowNanos);
+    Probe own = probe(order.current(), nowNanos);
     long lateNanos =
         own.answer().isDone() ? GRACE_NANOS : Math.min(quietNanos, nowNanos - own.askedNanos());
     if (own.saysFit() || lateNanos < GRACE_NANOS / 2) {
@@ -103,31 +126,30 @@ final class NodeWatch {
   }
 
   /** Asks the next few nodes, and one more for each that has said no or is overdue. */
-  private Optional<Integer> fitOther(Probe own, long nowNanos) {
+  private Optional<URI> fitOther(Probe own, long nowNanos) {
     int awaited = 0;
-    for (int step = 1;
-        step < Math.min(nodes.size(), NODES_IN_VIEW) && awaited < OTHERS_ASKED;
-        step++) {
-      int other = (turn + step) % nodes.size();
+    for (URI other : order.others(OTHERS_IN_VIEW)) {
       Probe probe = probe(other, nowNanos);
       // On a slow link, an answer to an earlier question is no sign of a better node.
       if (probe.saysFit()
           && (own.answer().isDone() || probe.askedNanos() - own.askedNanos() >= 0)) {
         return Optional.of(other);
       }
-      if (!probe.answer().isDone() && nowNanos - probe.askedNanos() < GRACE_NANOS) {
-        awaited++;
+      if (!probe.answer().isDone()
+          && nowNanos - probe.askedNanos() < GRACE_NANOS
+          && ++awaited == OTHERS_ASKED) {
+        break;
       }
     }
     return Optional.empty();
   }
 
-  private Probe probe(int node, long nowNanos) {
+  private Probe probe(URI node, long nowNanos) {
     return probes.compute(
         node,
         (_, last) -> {
           if (last == null || last.isOutdated(nowNanos)) {
-            return new Probe(nowNanos, nowNanos, ask(nodes.get(node)));
+            return new Probe(nowNanos, nowNanos, ask(node));
           }
           if (last.answer().isDone() || nowNanos - last.repeatedNanos() < REPEAT_NANOS) {
             return last;
@@ -136,7 +158,7 @@ final class NodeWatch {
           return new Probe(
               last.askedNanos(),
               nowNanos,
-              last.answer().applyToEither(ask(nodes.get(node)), answer -> answer));
+              last.answer().applyToEither(ask(node), answer -> answer));
         });
   }
 

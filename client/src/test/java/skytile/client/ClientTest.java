@@ -12,9 +12,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -121,7 +125,7 @@ class ClientTest {
         };
     // The later marks are heartbeats inside exposure 7.
     byte[] stalls = stream(progress(6), alert(FIRST), alert(FIRST + 1), progress(6), progress(6));
-    cluster(
+    clusterByArrival(
         cutAtOnce,
         exchange -> FakeNode.begin(exchange, 200, Map.of(), stalls),
         FakeNode.answering(200, Map.of(), stream(alert(FIRST + 2), last(7))));
@@ -137,8 +141,10 @@ class ClientTest {
           .extracting(each -> each.decode().get("rest").toString())
           .containsExactly("about " + FIRST, "about " + (FIRST + 1), "about " + (FIRST + 2));
     }
-    assertThat(nodes.get(2).queries)
-        .containsExactly("after=" + (FIRST + 1) + "&checkpoints=true&until=7&where=a");
+    assertThat(nodes)
+        .map(node -> node.queries)
+        .allMatch(queries -> queries.size() == 1)
+        .containsOnlyOnce(List.of("after=" + (FIRST + 1) + "&checkpoints=true&until=7&where=a"));
   }
 
   /** As behind a proxy that ends its own answer properly when the node's is cut. */
@@ -370,7 +376,8 @@ class ClientTest {
   /** The trickle lasts about ten seconds, which the usual allowance would bear. */
   @Test
   void afterAFailureItLeavesSooner() throws Exception {
-    cluster(json(503, "{}"), trickling(), FakeNode.answering(200, Map.of(), stream(last(7))));
+    clusterByArrival(
+        json(503, "{}"), trickling(), FakeNode.answering(200, Map.of(), stream(last(7))));
     try (AlertStream stream = client.alerts(ofExposureSeven(Duration.ofSeconds(15)))) {
       assertThat(stream.nextAlerts()).hasSizeBetween(1, 90);
     }
@@ -494,6 +501,20 @@ class ClientTest {
                 nodes.stream().map(FakeNode::url).toList(),
                 Optional.of("secret"),
                 Optional.empty()));
+  }
+
+  /**
+   * A stream draws its order of the nodes, so each plays the part that is due when it is reached.
+   */
+  private void clusterByArrival(HttpHandler... parts) throws IOException {
+    Queue<HttpHandler> due = new ConcurrentLinkedQueue<>(List.of(parts));
+    Map<Integer, HttpHandler> byPort = new ConcurrentHashMap<>();
+    HttpHandler any =
+        exchange ->
+            byPort
+                .computeIfAbsent(exchange.getLocalAddress().getPort(), _ -> due.remove())
+                .handle(exchange);
+    cluster(Collections.nCopies(parts.length, any).toArray(HttpHandler[]::new));
   }
 
   /** One node, which gives these answers in turn. */

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +16,7 @@ import org.apache.avro.io.BinaryData;
 import org.jspecify.annotations.Nullable;
 import skytile.client.Client;
 import skytile.client.Container;
+import skytile.client.NodeOrder;
 import skytile.client.QueryString;
 import skytile.client.Reply;
 import skytile.client.StreamEvent;
@@ -43,8 +45,8 @@ final class RawSubscriber {
   record Absence(long exposureId, boolean disconnects, CountDownLatch over) {}
 
   private final Client client;
-  private final List<URI> nodes;
-  private final int firstNode;
+  private final NodeOrder<URI> nodes;
+  private final SplittableRandom random;
   private final Map<String, String> query;
   private final StreamTally tally = new StreamTally();
   private final byte[] varint = new byte[10];
@@ -64,8 +66,8 @@ final class RawSubscriber {
 
   RawSubscriber(Client client, List<URI> nodes, int firstNode, Map<String, String> query) {
     this.client = client;
-    this.nodes = nodes;
-    this.firstNode = firstNode;
+    this.nodes = new NodeOrder<>(nodes, firstNode);
+    random = new SplittableRandom(firstNode);
     this.query = new TreeMap<>(query);
   }
 
@@ -96,7 +98,7 @@ final class RawSubscriber {
   /** Reads JSON lines to their clean end. It tallies bytes as alerts, and a cut is a failure. */
   StreamTally readJson(Runnable onConnected) {
     try (RawResponse body = new RawResponse(ByteBuffer.allocateDirect(RawResponse.BUFFER_BYTES))) {
-      URI node = nodes.get(firstNode % nodes.size());
+      URI node = nodes.current();
       body.get(
           client.endpoints(),
           node,
@@ -117,12 +119,12 @@ final class RawSubscriber {
   StreamTally read(Runnable onConnected) throws InterruptedException {
     ByteBuffer buffer = ByteBuffer.allocateDirect(RawResponse.BUFFER_BYTES);
     query.put("checkpoints", "true");
-    for (int cuts = 0; ; cuts++) {
+    for (int cuts = 0; ; cuts++, nodes.moveOn()) {
       try (RawResponse body = new RawResponse(buffer)) {
         if (markId != 0) {
           returnToMark();
         }
-        URI node = nodes.get((firstNode + cuts) % nodes.size());
+        URI node = nodes.current();
         if (addressNumber.isPresent()) {
           body.comeFrom(addressNumber.getAsInt(), node);
         }
@@ -132,6 +134,7 @@ final class RawSubscriber {
             "/v1/alerts?" + QueryString.encode(query),
             "application/avro");
         var _ = body.readAvroHeader();
+        nodes.drawOthers(random, System.nanoTime());
         onConnected.run();
         while (body.hasMore()) {
           long before = bytes;

@@ -9,11 +9,12 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import skytile.client.Endpoints;
+import skytile.client.NodeOrder;
 import skytile.client.QueryString;
 import skytile.client.Subscription;
 
 /**
- * One subscriber of a paced run. After a cut it resumes on the next node, just past the last whole
+ * One subscriber of a paced run. After a cut it resumes on another node, just past the last whole
  * block, and keeps trying until it is interrupted. Read its fields once its thread has ended.
  */
 final class StreamFollower {
@@ -39,7 +40,7 @@ final class StreamFollower {
   private final SplittableRandom random;
   private final ByteBuffer buffer;
   private final CountDownLatch hurry;
-  private int node;
+  private final NodeOrder<URI> nodes;
 
   /**
    * Prepares one.
@@ -68,11 +69,12 @@ final class StreamFollower {
         ByteBuffer.allocateDirect(
             taste.group().isBulky() ? RawResponse.BUFFER_BYTES : NARROW_BUFFER_BYTES);
     // Kinds of filter go by number, and would otherwise gather on some of an even count of nodes.
-    int nodes = cluster.nodes().size();
-    int any = taste.group().isBulky() ? number : random.nextInt(nodes);
+    int count = cluster.nodes().size();
+    int any = taste.group().isBulky() ? number : random.nextInt(count);
     String part = taste.selection().query().getOrDefault("part", "0/1");
-    node =
-        Subscription.live().with("part", part).startingOn(any).startingAtItsPart(nodes).firstNode();
+    int first =
+        Subscription.live().with("part", part).startingOn(any).startingAtItsPart(count).firstNode();
+    nodes = new NodeOrder<>(cluster.nodes(), first);
   }
 
   /**
@@ -105,7 +107,7 @@ final class StreamFollower {
   }
 
   private Optional<RawResponse> connectFirst() {
-    for (int tries = 0; tries < cluster.nodes().size(); tries++, node++) {
+    for (int tries = 0; tries < cluster.nodes().size(); tries++, nodes.moveOn()) {
       try {
         RawResponse body = connect();
         refusal = Optional.empty();
@@ -118,9 +120,10 @@ final class StreamFollower {
   }
 
   private RawResponse reconnect() throws InterruptedException {
+    nodes.drawOthers(random, System.nanoTime());
     for (int tries = 0; ; tries++) {
       Thread.sleep(random.nextInt(Math.min(1000, 20 + 100 * tries)));
-      node++;
+      nodes.moveOn();
       try {
         return connect();
       } catch (IOException e) {
@@ -138,7 +141,7 @@ final class StreamFollower {
     } else {
       query.put("from", Long.toString(holdings.completeThrough() + 1));
     }
-    URI url = cluster.nodes().get(node % cluster.nodes().size());
+    URI url = nodes.current();
     RawResponse body = new RawResponse(buffer);
     try {
       body.comeFrom(number, url);
