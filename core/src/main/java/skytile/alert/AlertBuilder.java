@@ -23,16 +23,7 @@ import skytile.world.Invariants;
 final class AlertBuilder {
   private record Measured(Recipe recipe, long objectId, long exposureId) {}
 
-  /** What becomes of the histories. */
-  enum Form {
-    LIGHT,
-    WHOLE,
-    /** The alerts are light, and their histories are encoded beside them. */
-    APART
-  }
-
   private final Recipe recipe;
-  private final Form form;
   private final long[] objectIds;
   private final long[] alertIds;
   private final boolean withHistory;
@@ -65,14 +56,13 @@ final class AlertBuilder {
       long[] alertIds,
       CurveSource curves,
       Assessor assessor,
-      Form form) {
+      boolean withHistory) {
     this.recipe = recipe;
     this.curves = curves;
     this.assessor = assessor;
     this.objectIds = objectIds;
     this.alertIds = alertIds;
-    this.form = form;
-    withHistory = form != Form.LIGHT;
+    this.withHistory = withHistory;
     DetectionLayout entries = withHistory ? recipe.schema().history() : DetectionLayout.CORE;
     boolean keepsRecords = withHistory && entries.isCore();
     curve = new Curve(keepsRecords, keepsRecords ? curves.recordBytes() : 0, assessor.withdrawals);
@@ -88,7 +78,7 @@ final class AlertBuilder {
     headEnds = new int[alertIds.length];
     historyStarts = new int[alertIds.length];
     historyEnds = new int[alertIds.length];
-    previous = new byte[form == Form.WHOLE ? 0 : alertIds.length * PreviousDetections.ROW_BYTES];
+    previous = new byte[withHistory ? 0 : alertIds.length * PreviousDetections.ROW_BYTES];
   }
 
   Alerts build() {
@@ -184,7 +174,7 @@ final class AlertBuilder {
   private int write(int first, int end, int own, Assessment shared, Optional<LongHistory> leftOut) {
     boolean hasHistory = withHistory && leftOut.isEmpty();
     int historyEnd = hasHistory ? histories.endBefore(own) : histories.start();
-    int records = hasHistory && form == Form.WHOLE ? shared.detections() : 0;
+    int records = hasHistory ? shared.detections() : 0;
     DetectionCodec.Reader detection = curve.reader(own);
     int twin = own - 1;
     int next = first;
@@ -196,7 +186,7 @@ final class AlertBuilder {
       headEnds[row] = heads.length();
       historyStarts[row] = histories.start();
       historyEnds[row] = historyEnd;
-      if (form != Form.WHOLE) {
+      if (!withHistory) {
         int size = PreviousDetections.ROW_BYTES;
         System.arraycopy(shared.previous(), 0, previous, row * size, size);
       } else if (!hasHistory) {

@@ -125,26 +125,19 @@ public final class Recipe {
       Withdrawals withdrawals,
       boolean withHistory) {
     Assessor assessor = new Assessor(this, limits, withdrawals, null);
-    var form = withHistory ? AlertBuilder.Form.WHOLE : AlertBuilder.Form.LIGHT;
-    return new AlertBuilder(this, objectIds, alertIds, curves, assessor, form).build();
+    return new AlertBuilder(this, objectIds, alertIds, curves, assessor, withHistory).build();
   }
 
-  /**
-   * Builds light alerts in the same way, and hands over the states that are worth keeping.
-   *
-   * @param givesHistories whether their records lie beside the heads, which then lack their counts
-   */
+  /** Builds light alerts in the same way, and hands over the states that are worth keeping. */
   public Alerts buildLight(
       long[] objectIds,
       long[] alertIds,
       CurveSource curves,
       LastLimits limits,
       Withdrawals withdrawals,
-      ObjectState.@Nullable Keeper keeper,
-      boolean givesHistories) {
+      ObjectState.@Nullable Keeper keeper) {
     var assessor = new Assessor(this, limits, withdrawals, isFirst() ? null : keeper);
-    var form = givesHistories ? AlertBuilder.Form.APART : AlertBuilder.Form.LIGHT;
-    return new AlertBuilder(this, objectIds, alertIds, curves, assessor, form).build();
+    return new AlertBuilder(this, objectIds, alertIds, curves, assessor, false).build();
   }
 
   @Override

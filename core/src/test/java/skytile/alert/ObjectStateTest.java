@@ -93,8 +93,7 @@ class ObjectStateTest {
         ObjectState.Keeper keeper = made -> state = made;
         CurveSource all = isPaged ? new InPages() : records(curve);
         Alerts walked =
-            recipe.buildLight(
-                objects(rest), rest, all, LastLimits.NONE, withdrawals, keeper, false);
+            recipe.buildLight(objects(rest), rest, all, LastLimits.NONE, withdrawals, keeper);
         IntStream.range(0, rest.length).forEach(row -> alerts.put(rest[row], walked.bytes(row)));
       }
       return alerts;

@@ -64,7 +64,7 @@ public final class AlertSource {
    * Builds alerts.
    *
    * @param onlyIfCached shards that the reply leaves out if their curves are not in the page cache.
-   *     An order without heads is then left out unless its alerts have just been walked
+   *     So is an order without heads, which release 5.0 tries first for short alerts
    * @param columns those of their edition
    * @param pagesIds always true. Release 4.1 otherwise puts a long alert's {@code withdrawnIds}
    *     into its head
@@ -145,9 +145,14 @@ public final class AlertSource {
   /** Threads for the lists, heads or walks of one request, which may each wait for the disk. */
   static final int WIDE_CREW = 8;
 
+  /** A request for so many alerts is of a whole stream or a part, and not of a narrow filter. */
+  private static final int LEAST_PART_ROWS = 128;
+
+  /** Light curves of up to this mean length cost mostly for being found. */
+  private static final int SHORT_MEAN_BYTES = 2048;
+
   private final World world;
   private final Shards shards;
-  private final WalkedAlerts walked;
   private final Owner owner;
   private final LongCurves longCurves = new LongCurves();
 
@@ -157,11 +162,9 @@ public final class AlertSource {
   public AlertSource(World world, Peers peers, Shards shards) {
     this.world = world;
     this.shards = shards;
-    walked = new WalkedAlerts(MemoryShare.WALKED_ALERTS.bytes(), world.loop()::nanoTime);
     owner =
         new Owner(
             new HotObjects(MemoryShare.HOT_OBJECTS.bytes(), world.loop()::nanoTime),
-            walked,
             Metrics.globalRegistry);
     peers.handleWhileWanted(ListAlerts.class, this::list);
     peers.handleWhileWanted(BuildAlerts.class, this::build);
@@ -262,6 +265,9 @@ public final class AlertSource {
         bytes += order.rows().allCurveBytes();
       }
       joined = new AlertBytes.Builder(rows, bytes + (long) rows * recipe.schema().maxHeadBytes());
+      if (request.live() && rows >= LEAST_PART_ROWS && bytes <= (long) SHORT_MEAN_BYTES * rows) {
+        shards.noteShortPart();
+      }
     }
 
     private boolean isJoined(Order order) {
@@ -329,7 +335,7 @@ public final class AlertSource {
               order.shard(),
               request.live()
                   ? owner.heads(order.shard(), reading, order.rows())
-                  : owner.pastHeads(order.shard(), reading, order.rows())));
+                  : owner.pastHeads(reading, order.rows())));
     }
 
     private Optional<Built> walk(Order order, Reading reading) {
@@ -338,10 +344,7 @@ public final class AlertSource {
 
     private Optional<Built> join(Order order, ShardStore store, Withdrawals withdrawals) {
       int first = joined.size();
-      StoreTag tag = owner.tagOf(order.shard(), store);
-      if (walked.write(tag, order.rows(), recipe, withdrawals, joined)) {
-        shards.noteShortPart();
-      } else if (order.headEnds().length == 0
+      if (order.headEnds().length == 0
           || !new Heads(order.rows(), recipe, order.heads(), order.headEnds())
               .join(store, withdrawals, onlyIfCached.contains(order.shard()), joined)) {
         return Optional.empty();

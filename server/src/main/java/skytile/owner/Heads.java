@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import skytile.alert.LightAlert;
 import skytile.alert.Recipe;
@@ -87,38 +88,35 @@ public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
       }
       DetectionLayout layout = recipe.schema().history();
       try (OpenCurves curves = found.open(layout.wanted())) {
-        Histories stored =
-            (row, to) -> {
-              int object = Arrays.binarySearch(objects, keys.objectIds()[row]);
-              curves.write(object, keys.exposureId(row) - 1, layout, ByteSink.into(to));
-            };
         for (int row = 0; row < size(); row++) {
-          join(row, stored, withdrawals, out);
+          int object = Arrays.binarySearch(objects, keys.objectIds()[row]);
+          long through = keys.exposureId(row) - 1;
+          join(
+              row,
+              to -> curves.write(object, through, layout, ByteSink.into(to)),
+              withdrawals,
+              out);
         }
       }
       return true;
     }
   }
 
-  /** Appends the records of a row's history. */
-  interface Histories {
-    void write(int row, ByteBuffer to);
-  }
-
-  /** Adds one whole alert. */
-  void join(int row, Histories histories, Withdrawals withdrawals, AlertBytes.Builder out) {
+  /** Adds one whole alert, with a step that appends the records of its history. */
+  private void join(
+      int row, Consumer<ByteBuffer> history, Withdrawals withdrawals, AlertBytes.Builder out) {
     LightAlert light = alert(row);
     ByteBuffer alert = out.begin(light.mostWholeBytes());
     if (light.nWithdrawn() == 0) {
       if (light.writeUpToRecords(ByteArrays.EMPTY_ARRAY, alert)) {
-        histories.write(row, alert);
+        history.accept(alert);
       }
       alert.put((byte) 0);
     } else {
       // The list comes before the records that it is made from.
       byte[] room = new byte[light.mostWholeBytes()];
       ByteBuffer records = ByteBuffer.wrap(room);
-      histories.write(row, records);
+      history.accept(records);
       LongPredicate isWithdrawn = withdrawals.asOf(keys.exposureId(row));
       byte[] list = light.listWithdrawn(room, records.position(), isWithdrawn);
       light.writeWith(list, () -> alert.put(records.flip()), alert);

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -13,7 +12,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import skytile.alert.LongHistory;
 import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
@@ -40,7 +38,7 @@ final class HistoryFetch {
   private final ClusterMap known;
   private final AlertKeys keys;
   private final Recipe recipe;
-  private final @Nullable Heads heads;
+  private final Heads heads;
   private final boolean live;
   private final Patience patience;
   private final int[] shardOfRow;
@@ -48,22 +46,16 @@ final class HistoryFetch {
 
   /** An alert whose head shows that it has no history goes to no shard. */
   HistoryFetch(
-      ReplicaCalls replicas,
-      ClusterMap known,
-      AlertKeys keys,
-      Recipe recipe,
-      @Nullable Heads heads,
-      boolean live,
-      Patience patience) {
+      ReplicaCalls replicas, ClusterMap known, Heads heads, boolean live, Patience patience) {
     this.replicas = replicas;
     this.known = known;
-    this.keys = keys;
-    this.recipe = recipe;
+    keys = heads.keys();
+    recipe = heads.recipe();
     this.heads = heads;
     this.live = live;
     this.patience = patience;
     shardOfRow = keys.shards(known.charter());
-    for (int row = 0; heads != null && row < shardOfRow.length; row++) {
+    for (int row = 0; row < shardOfRow.length; row++) {
       shardOfRow[row] = heads.alert(row).historyLength() == 0 ? NO_SHARD : shardOfRow[row];
     }
     rowsOfShard = AlertKeys.rowsByShard(shardOfRow);
@@ -80,26 +72,6 @@ final class HistoryFetch {
         : Futures.attempt(() -> fromNearest(isLate)).thenApplyAsync(this::alerts, finisher);
   }
 
-  /** The same without heads. It is empty unless the owners have just walked all the alerts. */
-  CompletableFuture<Optional<BuiltAlerts>> runIfWalked(Executor finisher) {
-    return replicas
-        .askInOrder(shards(), patience, some -> request(some, some))
-        .thenApply(ByShard::join)
-        .thenApplyAsync(
-            answers -> {
-              if (answers.size() < rowsOfShard.size()) {
-                release(answers);
-                return Optional.empty();
-              }
-              return Optional.of(alerts(answers));
-            },
-            finisher);
-  }
-
-  static boolean areShort(AlertKeys keys) {
-    return keys.allCurveBytes() <= (long) WalkedAlerts.MOST_MEAN_BYTES * keys.size();
-  }
-
   private CompletableFuture<List<Built>> fromOwners(List<Integer> shards) {
     return replicas
         .askInOrder(shards, patience, some -> request(some, List.of()))
@@ -108,19 +80,15 @@ final class HistoryFetch {
 
   /**
    * A shard is read on this node if its curves are in the page cache here. Otherwise its owner
-   * reads it, so that a cold field is read once, by all disks together. Short histories always come
-   * from the owner, which may still have them from its walk. Late streams want more than the live
-   * rate, which a link between nodes may not carry, so their light histories are read here, cold or
-   * not.
+   * reads it, so that a cold field is read once, by all disks together. Late streams want more than
+   * the live rate, which a link between nodes may not carry, so their light histories are read
+   * here, cold or not.
    */
   private CompletableFuture<List<Built>> fromNearest(boolean isLate) {
     if (isLate && keys.allCurveBytes() <= (long) LIGHT_MEAN_BYTES * keys.size()) {
       return replicas
           .ask(shards(), patience, some -> request(some, List.of()))
           .thenApply(ByShard::join);
-    }
-    if (areShort(keys)) {
-      return fromOwners(shards());
     }
     List<Integer> shared =
         shards().stream().filter(it -> replicas.isLaterReplica(known, it)).toList();
@@ -152,10 +120,10 @@ final class HistoryFetch {
 
   private Order order(int shard) {
     int[] rows = requireNonNull(rowsOfShard.get(shard)).toIntArray();
-    Heads some = heads == null ? null : heads.select(rows);
-    return some != null && some.areJoinable()
+    Heads some = heads.select(rows);
+    return some.areJoinable()
         ? new Order(shard, some.keys(), some.bytes(), some.ends())
-        : new Order(shard, keys.select(rows));
+        : new Order(shard, some.keys());
   }
 
   /** It releases the answers. */
@@ -182,7 +150,7 @@ final class HistoryFetch {
     int[] next = new int[byShard.length];
     for (int row = 0; row < shardOfRow.length; row++) {
       if (shardOfRow[row] == NO_SHARD) {
-        requireNonNull(heads).copy(row, out);
+        heads.copy(row, out);
         continue;
       }
       Built built = byShard[shardOfRow[row]];
@@ -200,11 +168,7 @@ final class HistoryFetch {
         out.copy(built.joined().get(), at);
       }
     }
-    release(answers);
-    return new BuiltAlerts(out.build(), leftOut);
-  }
-
-  private static void release(List<Built> answers) {
     answers.forEach(built -> built.joined().ifPresent(AlertBytes::release));
+    return new BuiltAlerts(out.build(), leftOut);
   }
 }

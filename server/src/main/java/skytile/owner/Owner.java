@@ -26,7 +26,6 @@ import skytile.store.shard.ShardStore;
 final class Owner {
 
   private final HotObjects hot;
-  private final WalkedAlerts histories;
   private final Map<Integer, StoreTag> tags = new ConcurrentHashMap<>();
   private final Counter fromStates;
   private final Counter fromWalks;
@@ -34,8 +33,7 @@ final class Owner {
   /** The last exposure that it was asked for. */
   private final LongAccumulator newest = new LongAccumulator(Math::max, 0);
 
-  Owner(HotObjects hot, WalkedAlerts histories, MeterRegistry meters) {
-    this.histories = histories;
+  Owner(HotObjects hot, MeterRegistry meters) {
     this.hot = hot;
     fromStates = counter("state", meters);
     fromWalks = counter("walk", meters);
@@ -49,7 +47,7 @@ final class Owner {
     AlertKeys passed = rows.exposureId(0) < newest.get() ? hot.passed(tag, rows) : AlertKeys.NONE;
     Draft draft = new Draft(rows);
     if (passed.size() > 0) {
-      draft.add(passed, walk(tag, reading, passed, null));
+      draft.add(passed, walk(reading, passed, null));
     }
     AlertKeys lacking = draft.lacking();
     long[] objects = lacking.objects();
@@ -57,7 +55,7 @@ final class Owner {
     AlertKeys rest = lacking.size() == 0 ? lacking : advance(reading, lacking, states, draft);
     try {
       if (rest.size() > 0) {
-        Alerts walked = walk(tag, reading, rest, keeper(rest, objects, states));
+        Alerts walked = walk(reading, rest, keeper(rest, objects, states));
         if (rest.size() == rows.size()) {
           return walked;
         }
@@ -119,11 +117,11 @@ final class Owner {
   }
 
   /** The same for a stream that is behind. It changes nothing that live streams depend on. */
-  Alerts pastHeads(int shard, Reading reading, AlertKeys rows) {
-    return walk(tagOf(shard, reading.store()), reading, rows, null);
+  Alerts pastHeads(Reading reading, AlertKeys rows) {
+    return walk(reading, rows, null);
   }
 
-  StoreTag tagOf(int shard, ShardStore store) {
+  private StoreTag tagOf(int shard, ShardStore store) {
     return tags.compute(shard, (_, it) -> it != null && it.isOf(store) ? it : new StoreTag(store));
   }
 
@@ -186,9 +184,8 @@ final class Owner {
     };
   }
 
-  private Alerts walk(
-      StoreTag tag, Reading reading, AlertKeys rows, ObjectState.@Nullable Keeper keeper) {
-    Alerts light = reading.walk(rows, keeper, histories, tag);
+  private Alerts walk(Reading reading, AlertKeys rows, ObjectState.@Nullable Keeper keeper) {
+    Alerts light = reading.walk(rows, keeper);
     fromWalks.increment(rows.size());
     return light;
   }

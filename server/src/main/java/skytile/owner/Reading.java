@@ -57,26 +57,7 @@ record Reading(
 
   /** The same for light alerts, and their objects' states. */
   Alerts walk(AlertKeys rows, ObjectState.@Nullable Keeper keeper) {
-    return read(rows, false, curves -> light(rows, curves, limits, keeper, false));
-  }
-
-  /** The same, and leaves them to be kept with their histories, if those are wanted. */
-  Alerts walk(
-      AlertKeys rows, ObjectState.@Nullable Keeper keeper, WalkedAlerts kept, StoreTag tag) {
-    if (!kept.areAsked()) {
-      return walk(rows, keeper);
-    }
-    Function<OpenCurves, Alerts> build =
-        curves -> {
-          boolean isKept =
-              curves.longestPagedBytes() == 0 && kept.takes(rows.size(), curves.recordBytes());
-          Alerts walked = light(rows, curves, limits, keeper, isKept);
-          if (isKept) {
-            kept.add(tag, rows, recipe, walked);
-          }
-          return Alerts.light(walked.heads(), walked.headEnds(), walked.previous());
-        };
-    return read(rows, true, build);
+    return read(rows, false, curves -> light(rows, curves, limits, keeper));
   }
 
   /**
@@ -98,17 +79,12 @@ record Reading(
           public void take(ObjectState state) {}
         };
     LastLimits known = withLimits ? limits : LastLimits.NONE;
-    return read(rows, false, curves -> light(rows, curves, known, passing, false));
+    return read(rows, false, curves -> light(rows, curves, known, passing));
   }
 
   private Alerts light(
-      AlertKeys rows,
-      OpenCurves curves,
-      LastLimits known,
-      ObjectState.@Nullable Keeper keeper,
-      boolean givesHistories) {
-    return recipe.buildLight(
-        rows.objectIds(), rows.alertIds(), curves, known, withdrawals, keeper, givesHistories);
+      AlertKeys rows, OpenCurves curves, LastLimits known, ObjectState.@Nullable Keeper keeper) {
+    return recipe.buildLight(rows.objectIds(), rows.alertIds(), curves, known, withdrawals, keeper);
   }
 
   private Alerts read(AlertKeys rows, boolean history, Function<OpenCurves, Alerts> use) {

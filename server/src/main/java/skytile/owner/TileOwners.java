@@ -220,25 +220,13 @@ public final class TileOwners {
     return withMap(
         live,
         known ->
-            new HistoryFetch(
-                    replicas, known, heads.keys(), heads.recipe(), heads, live, patience(live))
-                .run(isLate, finisher));
+            new HistoryFetch(replicas, known, heads, live, patience(live)).run(isLate, finisher));
   }
 
-  /**
-   * The same of live alerts with short histories, if their owners still have them all from the walk
-   * that made their heads. That spares the caller unpacking those.
-   */
+  /** Owners no longer keep what they have walked. */
   public CompletableFuture<BuiltAlerts> wholeIfWalked(
       AlertKeys keys, Recipe recipe, Supplier<CompletableFuture<BuiltAlerts>> otherwise) {
-    return HistoryFetch.areShort(keys)
-        ? withMap(
-                true,
-                known ->
-                    new HistoryFetch(replicas, known, keys, recipe, null, true, LIVE)
-                        .runIfWalked(finisher))
-            .thenCompose(it -> it.map(CompletableFuture::completedFuture).orElseGet(otherwise))
-        : otherwise.get();
+    return otherwise.get();
   }
 
   public CompletableFuture<Alerts> build(long objectId, long alertId, Recipe recipe) {

@@ -73,9 +73,8 @@ public final class OwnerBench {
     Recipe recipe = Recipe.of(new Edition(3, columns));
     MeterRegistry meters = new SimpleMeterRegistry();
     HotObjects hot = new HotObjects(1 << 30, () -> 0);
-    WalkedAlerts none = new WalkedAlerts(0, () -> 0);
-    Owner owner = new Owner(hot, none, meters);
-    Owner full = new Owner(new HotObjects(0, () -> 0), none, new SimpleMeterRegistry());
+    Owner owner = new Owner(hot, meters);
+    Owner full = new Owner(new HotObjects(0, () -> 0), new SimpleMeterRegistry());
     for (int visit = 0; visit <= history + timed; visit++) {
       long id = shard.visit(60_000 + visit * Double.parseDouble(words[2]), Integer.MAX_VALUE);
       var reading = new Reading(shard.store, recipe, LastLimits.NONE, withdrawals);
@@ -85,7 +84,7 @@ public final class OwnerBench {
         AlertKeys rows =
             time("list", () -> shard.alerts(id, id).measuredAs(recipe.schema().history()));
         Alerts light = time("hot head", () -> owner.heads(0, reading, rows));
-        Owner fresh = new Owner(new HotObjects(1 << 30, () -> 0), none, new SimpleMeterRegistry());
+        Owner fresh = new Owner(new HotObjects(1 << 30, () -> 0), new SimpleMeterRegistry());
         time("cold head", () -> fresh.heads(0, reading, rows));
         time("head with no room", () -> full.heads(0, reading, rows));
         time("walked light", () -> reading.walk(rows, null));

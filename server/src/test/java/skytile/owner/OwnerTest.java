@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.IntStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.DecoderFactory;
@@ -43,9 +42,6 @@ class OwnerTest {
 
   /** The newest. */
   private Owner owner;
-
-  private WalkedAlerts walked;
-  private int fromWalks;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
@@ -90,7 +86,6 @@ class OwnerTest {
       }
     }
     assertThat(heads("state")).isGreaterThan(1500);
-    assertThat(fromWalks).isGreaterThan(100);
   }
 
   @ParameterizedTest
@@ -141,7 +136,6 @@ class OwnerTest {
     }
     assertThat(survey.declared()).anyMatch(Column::history).anyMatch(it -> !it.history());
     assertThat(heads("state")).isGreaterThan(1200);
-    assertThat(fromWalks).isGreaterThan(100);
   }
 
   private Owner randomOwner(Random random) {
@@ -165,20 +159,11 @@ class OwnerTest {
             .keys();
     assertThat(heads.join(reading.store(), reading.withdrawals(), false, out)).isTrue();
     Alerts whole = reading.walkWhole(rows);
-    List<Integer> written = new ArrayList<>(IntStream.range(0, rows.size()).boxed().toList());
-    StoreTag tag = owner.tagOf(0, reading.store());
-    for (int row = 0; row < rows.size(); row++) {
-      AlertKeys some = rows.between(row, Math.min(rows.size(), row + 1 + row % 3));
-      if (walked.write(tag, some, reading.recipe(), reading.withdrawals(), out)) {
-        IntStream.range(row, row + some.size()).forEach(written::add);
-        fromWalks += heads.alert(row).historyLength() > 0 ? 1 : 0;
-      }
-    }
     AlertBytes joined = out.build();
-    assertThat(joined.size()).isEqualTo(written.size());
+    assertThat(joined.size()).isEqualTo(rows.size());
     for (int at = 0; at < joined.size(); at++) {
-      assertThat(joined.bytes(at)).isEqualTo(whole.bytes(written.get(at)));
-      assertThat(measured.cost(written.get(at), reading.recipe().schema()))
+      assertThat(joined.bytes(at)).isEqualTo(whole.bytes(at));
+      assertThat(measured.cost(at, reading.recipe().schema()))
           .isGreaterThanOrEqualTo(joined.length(at));
     }
     joined.release();
@@ -274,8 +259,7 @@ class OwnerTest {
   }
 
   private Owner owner(HotObjects hot) {
-    walked = new WalkedAlerts(100_000, () -> nowNanos);
-    owner = new Owner(hot, walked, meters);
+    owner = new Owner(hot, meters);
     return owner;
   }
 

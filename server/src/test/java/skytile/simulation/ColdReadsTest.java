@@ -25,7 +25,6 @@ import skytile.publish.range.Selection;
 
 /** Which replica builds the alerts that a subscriber of node 0 takes. All three hold all shards. */
 class ColdReadsTest {
-  /** Enough for histories that do not count as short. */
   private static final int VISITS = 50;
 
   private record Build(int shard, int node) {}
@@ -107,13 +106,12 @@ class ColdReadsTest {
   }
 
   @Test
-  void shortHistoriesComeFromTheOwnerThatHasWalkedThem() {
+  void shortHistoriesCrossNoLinkToANodeThatHasThem() {
     for (int visit = 1; visit <= 3; visit++) {
       save(VISITS + visit, 10);
       site.timeline.rest(Duration.ofSeconds(30));
     }
-    assertThat(builders(VISITS + 3)).containsExactly(0, 1, 2);
-    assertThat(builds).allMatch(it -> site.first.firstReplica(it.shard()) == it.node());
+    assertThat(builders(VISITS + 3)).containsExactly(0);
   }
 
   @Test

@@ -165,9 +165,7 @@ public final class Shards {
         .orElse(0L);
   }
 
-  /**
-   * Notes that a part of a stream was listed here, and had short histories. Any thread may call.
-   */
+  /** Notes that a part of a stream was built here, and had short histories. Any thread may call. */
   public void noteShortPart() {
     shortPartNanos = OptionalLong.of(loop.nanoTime());
   }
