@@ -20,20 +20,8 @@ public interface PartitionOffsets {
   /** The first exposure at or after a time that has a record in the partition. */
   Optional<InExposure> firstFrom(int part, long millis);
 
-  /** Where the partition ended once an exposure was decided, or earlier if that is in doubt. */
-  default long endAfter(int part, long exposureId) {
-    long end = start();
-    for (long low = 0, high = Long.MAX_VALUE; low < high; ) {
-      long millis = low + (high - low) / 2;
-      Optional<InExposure> place =
-          firstFrom(part, millis).filter(it -> it.exposureId() <= exposureId);
-      if (place.isPresent()) {
-        end = place.get().endOffset();
-        low = millis + 1;
-      } else {
-        high = millis;
-      }
-    }
-    return end;
+  /** Empty unless the offset is one of the {@link StandIns}. */
+  default Optional<SafeEnds> ofStandIn(int part, long offset) {
+    return Optional.empty();
   }
 }

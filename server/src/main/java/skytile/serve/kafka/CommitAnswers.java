@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -127,49 +128,23 @@ record CommitAnswers(KafkaFront front, LoginsGroups groups) {
     if (found.errorCode() != Errors.NONE.code()) {
       return OffsetFetchResponse.groupError(asked, Errors.forCode(found.errorCode()), version);
     }
-    long none = forNoCommit(own.groupId(), found);
+    ToLongFunction<String> uncommitted =
+        ForgottenGroups.startOf(own.groupId(), found, front, groups);
     for (var topic : found.topics()) {
+      long none = uncommitted.applyAsLong(topic.name());
       for (var it : topic.partitions()) {
-        long offset = it.committedOffset() < 0 ? none : it.committedOffset();
-        long sure =
-            groups
-                .coordinator()
-                .sureOffsets()
-                .of(own.groupId(), topic.name(), it.partitionIndex(), offset);
         it.setCommittedOffset(
-            StandIns.include(offset)
-                ? offset
-                : Resumption.ofCommit(front, topic.name(), it.partitionIndex(), sure));
+            it.committedOffset() < 0
+                ? none
+                : resumptionOf(
+                    own.groupId(), topic.name(), it.partitionIndex(), it.committedOffset()));
       }
     }
     return found.setGroupId(asked.groupId());
   }
 
-  /** A group that has no member is only being looked at, and is shown as it is. */
-  private long forNoCommit(String group, OffsetFetchResponseGroup found) {
-    boolean lacksOne =
-        found.topics().stream()
-            .flatMap(it -> it.partitions().stream())
-            .anyMatch(it -> it.committedOffset() < 0);
-    return groups
-        .coordinator()
-        .inheritance()
-        .doubt()
-        .filter(_ -> lacksOne && mayHaveMembers(group))
-        .map(it -> StandIns.forClient(groups.context().clientInformation, it.beganAfter(group)))
-        .orElse(OffsetFetchResponse.INVALID_OFFSET);
-  }
-
-  /** Each of the two calls knows the groups of one protocol. */
-  private boolean mayHaveMembers(String group) {
-    List<String> ids = List.of(group);
-    var classic = groups.await(groups.service().describeGroups(groups.context(), ids)).getFirst();
-    var modern =
-        groups.await(groups.service().consumerGroupDescribe(groups.context(), ids)).getFirst();
-    return !classic.members().isEmpty()
-        || !modern.members().isEmpty()
-        || Stream.of(classic.errorCode(), modern.errorCode())
-            .map(Errors::forCode)
-            .anyMatch(it -> it != Errors.NONE && it != Errors.GROUP_ID_NOT_FOUND);
+  private long resumptionOf(String group, String topic, int partition, long committed) {
+    long sure = groups.coordinator().sureOffsets().of(group, topic, partition, committed);
+    return Resumption.ofCommit(front, topic, partition, sure);
   }
 }

@@ -1,6 +1,7 @@
 package skytile.serve.kafka;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -11,6 +12,7 @@ import org.apache.kafka.common.requests.FetchResponse;
 import skytile.publish.offsets.OffsetPlace;
 import skytile.publish.offsets.OffsetPlace.InExposure;
 import skytile.publish.offsets.PartitionOffsets;
+import skytile.publish.offsets.SafeEnds;
 import skytile.publish.topic.NumberedRecord;
 import skytile.publish.topic.RecordReader;
 import skytile.publish.topic.ServedTopic;
@@ -70,6 +72,10 @@ final class FetchedPartition {
       long end = offsets.end(partition) + (topic.isBehind(offsets) ? 1 : 0);
       response.setHighWatermark(end).setLastStableOffset(end).setLogStartOffset(offsets.start());
       requireInRange(topic, offsets);
+      long earliest = fetch.open().refusals().fetched(asked(), offset, offsets.start());
+      if (earliest > offset) {
+        return bridge(new OffsetPlace.InGap(earliest));
+      }
       return switch (offsets.find(partition, offset)) {
         case OffsetPlace.PastEnd _ -> new Step.AtEnd(counted);
         case OffsetPlace.InGap gap -> bridge(gap);
@@ -87,16 +93,19 @@ final class FetchedPartition {
 
   /** To wait past the end would skip the alerts that fill the difference. */
   private void requireInRange(ServedTopic topic, PartitionOffsets offsets) {
-    var asked = new TopicPartition(name, partition);
-    if (offset <= offsets.end(partition)) {
-      fetch.open().refusals().fetched(asked, offset, offset == offsets.start());
+    Optional<SafeEnds> ends = Resumption.ofRefused(offsets, partition, offset);
+    if (ends.isEmpty()) {
       return;
     }
     if (!topic.equals(fetch.front().led(name, partition))) {
       throw new Unavailable("the topic has just been made again");
     }
-    fetch.open().refuse(asked, Resumption.ofRefused(offsets, partition, offset));
+    fetch.open().refuse(asked(), ends.get());
     throw Errors.OFFSET_OUT_OF_RANGE.exception();
+  }
+
+  private TopicPartition asked() {
+    return new TopicPartition(name, partition);
   }
 
   private Step bridge(OffsetPlace.InGap gap) {

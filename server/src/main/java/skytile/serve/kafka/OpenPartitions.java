@@ -8,6 +8,7 @@ import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
+import skytile.publish.offsets.SafeEnds;
 import skytile.publish.topic.RecordReader;
 import skytile.publish.topic.ServedTopic;
 
@@ -67,9 +68,9 @@ final class OpenPartitions implements AutoCloseable {
   }
 
   /** Notes a fetch that was out of range. It may throw {@code Unavailable}. */
-  void refuse(TopicPartition partition, long safeEnd) {
+  void refuse(TopicPartition partition, SafeEnds ends) {
     makeRoom();
-    refusals.refused(partition, safeEnd);
+    refusals.refused(partition, ends);
   }
 
   Refusals refusals() {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.TopicPartition;
+import skytile.publish.offsets.SafeEnds;
 
 /**
  * One connection's fetches that were out of range. A stock consumer then asks for the end, and
@@ -24,7 +25,7 @@ final class Refusals {
     long end();
   }
 
-  private record Refused(long end, long atNanos) implements Doubt {}
+  private record Refused(long earliest, long end, long atNanos) implements Doubt {}
 
   /** It has gone on from another offset than the one that it was to be told. */
   private record Moved(long end, long atNanos) implements Doubt {}
@@ -36,18 +37,24 @@ final class Refusals {
     this.nanos = nanos;
   }
 
-  void refused(TopicPartition partition, long safeEnd) {
-    doubts.put(partition, new Refused(safeEnd, nanos.getAsLong()));
+  void refused(TopicPartition partition, SafeEnds ends) {
+    doubts.put(partition, new Refused(ends.earliest(), ends.latest(), nanos.getAsLong()));
   }
 
-  /** One that goes to the start has reset by the other policy. */
-  void fetched(TopicPartition partition, long offset, boolean isStart) {
-    doubts.computeIfPresent(
-        partition,
-        (_, doubt) ->
-            doubt instanceof Refused
-                ? (isStart || offset == doubt.end() ? null : new Moved(offset, nanos.getAsLong()))
-                : doubt);
+  /**
+   * Hears of a fetch that is in range, and gives the offset from which to serve it. One that goes
+   * to the partition's start has reset by the other policy.
+   */
+  long fetched(TopicPartition partition, long offset, long start) {
+    if (!(doubts.get(partition) instanceof Refused doubt)) {
+      return offset;
+    }
+    if (offset == start || offset == doubt.end) {
+      doubts.remove(partition);
+    } else {
+      doubts.put(partition, new Moved(offset, nanos.getAsLong()));
+    }
+    return offset == start ? doubt.earliest : offset;
   }
 
   /** What it must be told in place of the true end. */

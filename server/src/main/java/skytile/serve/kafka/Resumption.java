@@ -1,8 +1,10 @@
 package skytile.serve.kafka;
 
+import java.util.Optional;
 import skytile.publish.offsets.OffsetPlace;
 import skytile.publish.offsets.PartitionOffsets;
 import skytile.publish.offsets.RoundedOffsets;
+import skytile.publish.offsets.SafeEnds;
 import skytile.publish.offsets.TopicOffsets;
 import skytile.world.Unavailable;
 
@@ -26,19 +28,22 @@ final class Resumption {
     }
   }
 
-  /** Of an offset past the end, which the survey never gave out. */
-  static long ofRefused(PartitionOffsets offsets, int partition, long offset) {
-    if (StandIns.include(offset)) {
-      return offsets.endAfter(partition, StandIns.exposureOf(offset));
+  /** Empty unless a fetch at this offset is refused: a stand-in, or one past the end. */
+  static Optional<SafeEnds> ofRefused(PartitionOffsets offsets, int partition, long offset) {
+    if (offset <= offsets.end(partition)) {
+      return offsets.ofStandIn(partition, offset);
     }
     long meant = RoundedOffsets.lowestMeant(offset);
-    return meant <= offsets.end(partition) ? Math.max(meant, offsets.start()) : offsets.start();
+    long start = offsets.start();
+    return Optional.of(
+        new SafeEnds(start, meant <= offsets.end(partition) ? Math.max(meant, start) : start));
   }
 
   /** A small number below the start is a tool's own, which expects to read it back. */
   private static long pastGap(PartitionOffsets offsets, int partition, long offset) {
     return offsets.find(partition, offset) instanceof OffsetPlace.InGap(long next)
             && offset >= Math.min(offsets.start(), TopicOffsets.LOWEST_DRAWN)
+            && offsets.ofStandIn(partition, offset).isEmpty()
         ? next
         : offset;
   }

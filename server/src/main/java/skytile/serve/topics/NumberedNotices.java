@@ -144,12 +144,6 @@ record NumberedNotices(
     return byOffset.keySet().stream().findFirst().map(this::placeOf);
   }
 
-  /** A notice may have come long after the exposure that it follows, as a restore's fork does. */
-  @Override
-  public long endAfter(int part, long exposureId) {
-    return start();
-  }
-
   Notice at(long offset) {
     return Objects.requireNonNull(byOffset.get(ownOffset(offset)));
   }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
+import skytile.publish.offsets.SafeEnds;
 import skytile.publish.offsets.TopicOrigin;
 import skytile.publish.topic.ServedTopic;
 import skytile.publish.topic.TopicDefinition;
@@ -129,7 +130,10 @@ class ManyPartitionsTest {
       assertThatThrownBy(
               () ->
                   IntStream.range(0, PARTITIONS)
-                      .forEach(it -> open.refuse(new TopicPartition(topic.name(), it), 0)))
+                      .forEach(
+                          it ->
+                              open.refuse(
+                                  new TopicPartition(topic.name(), it), new SafeEnds(0, 0))))
           .isInstanceOf(Unavailable.class);
     }
     assertThat(input.used()).isZero();

@@ -5,16 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import skytile.exposure.Ids;
+import skytile.publish.offsets.StandIns;
+import skytile.publish.offsets.TopicOrigin;
 import skytile.publish.topic.TopicDefinition;
+import skytile.publish.topic.ValueFormat;
 import skytile.save.consumers.GroupDoubt;
 import skytile.serve.coordinator.CommitCopy;
 import skytile.world.Await;
@@ -79,20 +84,49 @@ class RestoredGroupsTest {
     }
   }
 
-  @Test
-  void aForgottenGroupOfLibrdkafkaSkipsNothingWithNoSettingAndCanCommit() throws Exception {
+  @ParameterizedTest
+  @CsvSource({
+    "alerts, latest, librdkafka, 3",
+    "alerts, earliest, librdkafka, 1",
+    "made-since, latest, librdkafka, 3",
+    "made-since, earliest, librdkafka, 1",
+    "alerts, latest, an-unknown-client, 1"
+  })
+  void aForgottenGroupOfLibrdkafkaGetsItsDueAndCanCommitFromItsFirstAlert(
+      String topic, String policy, String software, int from) throws Exception {
     expose(4);
     restore(2, 3);
     expose(2);
+    var now = new TopicOrigin.Making(survey.ancestry().join(), 5, 1_800_009_000_000L, 1);
+    TopicOrigin origin = TopicOrigin.of(now, 1, List.of(), Optional.empty());
+    fronts.serve(
+        TopicDefinition.ALERTS,
+        new TopicDefinition("made-since", 8, origin, Optional.empty(), true, ValueFormat.AVRO));
+    List<String> options =
+        List.of(
+            "-Xauto.offset.reset=" + policy,
+            "-Xclient.software.name=" + software,
+            "-Xclient.software.version=1",
+            "-G",
+            "g",
+            topic);
+    List<String> once = Stream.concat(Stream.of("-c1"), options.stream()).toList();
 
-    List<Kcat.Read> got = Kcat.toEnd(fronts.addresses(), "-G", "g", "alerts");
+    List<Kcat.Read> got = Kcat.toEnd(fronts.addresses(), once.toArray(String[]::new));
+    Kcat.Read first = got.getFirst();
+    assertThat(commits().get(new TopicPartition(topic, first.partition())))
+        .matches(it -> it != null && it.offset() == first.offset() + 1, "just past " + first);
+    got.addAll(Kcat.toEnd(fronts.addresses(), options.toArray(String[]::new)));
 
     for (int part = 0; part < ALL.size(); part++) {
-      assertThat(Kcat.values(got, part)).isEqualTo(survey.values(part, ALL.size(), 1));
+      assertThat(Kcat.values(got, part)).isEqualTo(survey.values(part, ALL.size(), from));
     }
+    assertThat(commits()).hasSize(ALL.size());
+  }
+
+  private Map<TopicPartition, OffsetAndMetadata> commits() throws Exception {
     try (var admin = fronts.admin(Map.of())) {
-      assertThat(admin.listConsumerGroupOffsets("g").partitionsToOffsetAndMetadata().get())
-          .hasSize(ALL.size());
+      return admin.listConsumerGroupOffsets("g").partitionsToOffsetAndMetadata().get();
     }
   }
 
@@ -145,13 +179,19 @@ class RestoredGroupsTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {0, 1, 8120, Ids.MAX_EXPOSURE})
-  void aStandInThatIsRoundedToADoubleStaysOneAndKeepsItsPlace(long exposureId) {
-    long rounded = (long) (double) StandIns.after(exposureId);
-
-    assertThat(StandIns.include(rounded)).isTrue();
-    assertThat(StandIns.exposureOf(rounded)).isEqualTo(exposureId);
+  @Test
+  void aStandInThatOutlivesItsTimelineLeadsToTheBeginning() throws Exception {
+    expose(4);
+    restore(2, 3);
+    long standIn =
+        StandIns.of(TopicOrigin.FOUNDING, survey.ancestry().join()).after(2).orElseThrow();
+    expose(1);
+    survey.forkAfter(4);
+    try (var consumer = fronts.consumer(Map.of("auto.offset.reset", "latest"))) {
+      consumer.assign(ALL);
+      ALL.forEach(it -> consumer.seek(it, standIn));
+      assertHasAllFrom(new ConsumedRecords().readAtLeast(4 * 60, consumer), 1);
+    }
   }
 
   private void restore(long knownThrough, int forkedAfter) {

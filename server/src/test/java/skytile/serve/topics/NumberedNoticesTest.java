@@ -85,16 +85,6 @@ class NumberedNoticesTest {
   }
 
   @Test
-  void aForgottenGroupGetsTheForkAfterTheExposureAtWhichCommitsWereCopied() {
-    var known =
-        NumberedNotices.of(Timelines.founded(1, 5).forked(2, Cause.RESTORE, 7, 9), List.of());
-
-    assertThat(known.byOffset().tailMap(known.endAfter(0, 7)).values())
-        .map(Notice::timeline)
-        .containsExactly(2L);
-  }
-
-  @Test
   void aSeekByTimeFindsTheFirstNoticeWithATimeThatClientsTake() {
     var known =
         NumberedNotices.of(Timelines.founded(1, 5).forked(2, Cause.RESTORE, 0, 9), List.of());
