@@ -1,12 +1,12 @@
-# Wide assignments can end a small coordinator
+# Wide assignments ended a small coordinator
 
-**Open**, for many logins together. **Found by** an independent test of subscribers' memory, as `pattern-subscriptions-stop-coordinators`, also in 5.0.0.
+**Found by** an independent test of subscribers' memory, as `pattern-subscriptions-stop-coordinators`, also in 5.0.0.
 
 **How it showed.** 2,000 anonymous groups of the new protocol subscribed by a pattern to 4,096 partitions. At `memory-mib=1024`, two coordinators in turn ended with `OutOfMemoryError` within a minute. Started again without those clients, they stayed up.
 
-**Causes.** Assignments passed no admission, which [is fixed](anonymous-patterns-fill-every-logins-store.md). Also, Kafka holds about 300 bytes of heap for an assigned partition, of which the store counts 12. Neither a login's limit nor the store's 32 MiB follows `memory-mib`. That remains.
+**Causes.** Assignments passed no admission, which [is fixed](anonymous-patterns-fill-every-logins-store.md). Also, Kafka holds about 300 bytes of heap for an assigned partition, of which the store counts 12. Neither a login's limit nor the store's 32 MiB followed `memory-mib`.
 
-One run of each, with the fix. Each login has 16 topics of 256 partitions, and the pattern matches all.
+One run of each, with that first fix alone. Each login has 16 topics of 256 partitions, and the pattern matches all.
 
 | `memory-mib` | nodes | who subscribes | result |
 | --- | --- | --- | --- |
@@ -18,6 +18,13 @@ One run of each, with the fix. Each login has 16 topics of 256 partitions, and t
 
 At the default memory a full store took 837 MB of heap, and the node lived.
 
-**Why it is open.** A bound that follows the heap would give a small node less than the stated limits. It would also have to hold when that node takes over from a larger one. A real fix needs assignments that take less heap than Kafka's do.
+**Fix.** Below the default memory, `AssignmentRoom` lowers the partitions that may be assigned, for each login and for all together, as the other limits on size are lowered. A group of up to 32 partitions passes its login's limit, so strangers lock out no usual group. Stored bytes and commits keep their stated limits.
+A coordinator that finds more than it can hold, as after a larger one or after 5.0.0, first removes the members of the widest groups. They keep their commits and join again, as after a restore.
 
-**Test.** `WideAssignmentsTest.strangersAssignmentsLeaveHalfOfTheSmallestHeap` is expected to fail. It counts the partitions that are assigned, at the measured 300 bytes, and ends no node.
+On a real node with 12 logins and the anonymous, 512 MiB then carried 64 groups of 4,096 partitions, and 1024 MiB carried 145. Both refused the rest and lived. Without the fix, the same run with 8 logins ended the smaller node.
+
+**Cost.** A small node refuses wide groups that it might have carried while it was idle. Members that are removed at a takeover repeat what they had not committed. As after any lost session, one under `latest` skips in a partition for which it has never committed.
+
+**Not chosen.** Following the least memory of all nodes would spare a takeover those removals, but not a node that is restarted with less.
+
+**Test.** `WideAssignmentsTest.strangersAssignmentsLeaveHalfOfTheSmallestHeap` has the bound that it had as an expected failure, and now gives its node the least memory. `aSmallNodeThatTakesOverLoadsOnlyWhatFitsAndKeepsEveryCommit` and `GroupAdmissionTest.withLittleMemoryOneLoginLeavesRoomForOthersAndAllTogetherAreBounded` are new.

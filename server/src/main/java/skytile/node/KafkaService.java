@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import skytile.cluster.Timeouts;
 import skytile.follow.SurveyFollower;
+import skytile.limit.MemoryShare;
 import skytile.node.settings.Address;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
@@ -61,6 +62,7 @@ final class KafkaService {
         new ConsumerGroups(
             store,
             ConsumerGroups.USUAL_MAX_BYTES,
+            MemoryShare.PROCESS_MIB,
             served,
             () -> leads.getAsBoolean() && served.isLoaded());
     front =

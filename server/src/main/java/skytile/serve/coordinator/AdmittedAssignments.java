@@ -20,9 +20,6 @@ import org.apache.kafka.coordinator.group.modern.share.ShareGroupConfig;
  * comes before any record is made, and fails only that request.
  */
 final class AdmittedAssignments extends GroupCoordinatorConfig {
-  /** Its number as a member's target, and its number and epoch as what the member has. */
-  private static final int PARTITION_BYTES = 3 * Integer.BYTES;
-
   private final GroupAdmission admission;
   private volatile String group = GroupEntries.NOBODY;
 
@@ -60,7 +57,7 @@ final class AdmittedAssignments extends GroupCoordinatorConfig {
       @Override
       public GroupAssignment assign(GroupSpec members, SubscribedTopicDescriber topics) {
         long more = subscribedPartitions(members, topics) - assignedPartitions(members);
-        admission.admitAssignment(group, more * PARTITION_BYTES);
+        admission.admitAssignment(group, more);
         return assignor.assign(members, topics);
       }
     };

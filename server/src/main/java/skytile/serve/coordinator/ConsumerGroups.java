@@ -3,9 +3,11 @@ package skytile.serve.coordinator;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.requests.RequestContext;
@@ -49,6 +51,7 @@ public final class ConsumerGroups implements AutoCloseable {
 
   private final CoordinatorStore store;
   private final long maxStateBytes;
+  private final int memoryMib;
   private final ServedTopics topics;
   private final BooleanSupplier isChosen;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -64,9 +67,14 @@ public final class ConsumerGroups implements AutoCloseable {
    * @param isChosen need not agree with other nodes'. Two that are chosen only depose each other
    */
   public ConsumerGroups(
-      CoordinatorStore store, long maxStateBytes, ServedTopics topics, BooleanSupplier isChosen) {
+      CoordinatorStore store,
+      long maxStateBytes,
+      int memoryMib,
+      ServedTopics topics,
+      BooleanSupplier isChosen) {
     this.store = store;
     this.maxStateBytes = maxStateBytes;
+    this.memoryMib = memoryMib;
     this.topics = topics;
     this.isChosen = isChosen;
     thread = Thread.ofVirtual().name("consumer-groups").start(this::run);
@@ -119,7 +127,7 @@ public final class ConsumerGroups implements AutoCloseable {
       CompletableFuture.anyOf(asked, closed).join();
       try {
         if (isChosen.getAsBoolean() && !closed.isDone()) {
-          coordinate(await(store.claim()));
+          coordinate(claimWhatFits());
         }
       } catch (RuntimeException e) {
         Throwable why = Futures.cause(e);
@@ -135,8 +143,35 @@ public final class ConsumerGroups implements AutoCloseable {
     }
   }
 
+  private CoordinatorState.Write claimWhatFits() {
+    CoordinatorState.Write claim = await(store.claim());
+    Map<String, List<CoordinatorState.Entry>> removals =
+        AssignmentRoom.toShed(claim.entries(), memoryMib).stream()
+            .collect(Collectors.groupingBy(GroupEntries::groupOf));
+    if (removals.isEmpty()) {
+      return claim;
+    }
+    LOG.warn(
+        "memory-mib={} cannot hold all assignments, so the members of the {} widest consumer groups"
+            + " must join again",
+        memoryMib,
+        removals.size());
+    WriteQueue queue = new WriteQueue(0);
+    removals.values().forEach(queue::add);
+    for (long number = 1; queue.hasAny().isDone(); number++) {
+      write(new CoordinatorState.Write(claim.epoch(), number, queue.take().entries()));
+    }
+    return await(store.claim());
+  }
+
+  private void write(CoordinatorState.Write next) {
+    if (!await(store.write(next))) {
+      throw new Unavailable("another node has claimed them");
+    }
+  }
+
   private void coordinate(CoordinatorState.Write claim) {
-    GroupAdmission admission = new GroupAdmission(System::nanoTime);
+    GroupAdmission admission = new GroupAdmission(System::nanoTime, memoryMib);
     CoordinatorLog log = new CoordinatorLog(claim, maxStateBytes, admission);
     BytePace hurried = new BytePace(HURRIED_WRITES_A_SECOND, HURRIED_WRITES_AT_ONCE);
     try (var running = new RunningCoordinator(log, admission, List.copyOf(topics.all()), SWEEP)) {
@@ -146,9 +181,7 @@ public final class ConsumerGroups implements AutoCloseable {
         running.tidyNowAndThen();
         FutureWaits.forAny(List.of(log.hasQueued(), closed), RECHECK.toNanos());
         if (log.hasQueued().isDone()) {
-          if (!await(store.write(log.nextWrite()))) {
-            throw new Unavailable("another node has claimed them");
-          }
+          write(log.nextWrite());
           log.stored();
           CompletableFuture<?> hurry = hurried.waitNanos() == 0 ? log.hasQueuedMembers() : closed;
           FutureWaits.forAny(List.of(hurry, closed), WRITE_PAUSE.toNanos());

@@ -85,8 +85,10 @@ public final class GroupAdmission {
 
   private final LongSupplier nanoTime;
   private final Map<String, Account> accounts = new HashMap<>();
+  private final AssignmentRoom assignments;
 
-  GroupAdmission(LongSupplier nanoTime) {
+  GroupAdmission(LongSupplier nanoTime, int memoryMib) {
+    assignments = new AssignmentRoom(memoryMib);
     this.nanoTime = nanoTime;
   }
 
@@ -126,9 +128,10 @@ public final class GroupAdmission {
   }
 
   /** For an assignment that the coordinator is about to make. It never blocks, but may throw. */
-  void admitAssignment(String group, long growth) {
-    if (growth > 0) {
-      requireRoomForMembers(group, growth);
+  synchronized void admitAssignment(String group, long morePartitions) {
+    if (morePartitions > 0) {
+      requireRoomForMembers(group, morePartitions * AssignmentRoom.STORED_BYTES_A_PARTITION);
+      assignments.require(group, morePartitions, accountOf(group).cap);
     }
   }
 
@@ -139,6 +142,7 @@ public final class GroupAdmission {
 
   /** Hears that an entry has changed the stored bytes by so much. */
   synchronized void noteGrowth(Entry entry, long growth) {
+    assignments.noteGrowth(entry, growth);
     String group = GroupEntries.groupOf(entry);
     Account account = accountOf(group);
     StoredGroup stored = account.groups.computeIfAbsent(group, _ -> new StoredGroup());
@@ -230,7 +234,7 @@ public final class GroupAdmission {
   }
 
   private Account accountOf(String group) {
-    return accounts.computeIfAbsent(group.substring(0, group.indexOf('/')), Account::new);
+    return accounts.computeIfAbsent(GroupEntries.loginOf(group), Account::new);
   }
 
   /** The login's, or while that is busy the group's own, if that has a turn to spare. */

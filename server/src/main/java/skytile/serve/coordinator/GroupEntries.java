@@ -37,6 +37,10 @@ final class GroupEntries {
     return new String(entry.key(), 2 * Short.BYTES, length, UTF_8);
   }
 
+  static String loginOf(String group) {
+    return group.substring(0, group.indexOf('/'));
+  }
+
   static boolean isKafkas(Entry entry) {
     return typeOf(entry) >= 0;
   }
@@ -44,6 +48,11 @@ final class GroupEntries {
   /** Of a committed offset, or of its removal. */
   static boolean isOffset(Entry entry) {
     return typeOf(entry) == CoordinatorRecordType.OFFSET_COMMIT.id();
+  }
+
+  /** Of the partitions that a member of the new protocol is to have. */
+  static boolean isTarget(Entry entry) {
+    return typeOf(entry) == CoordinatorRecordType.CONSUMER_GROUP_TARGET_ASSIGNMENT_MEMBER.id();
   }
 
   static boolean isSealed(Entry entry) {

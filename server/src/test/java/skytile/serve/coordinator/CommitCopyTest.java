@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.limit.MemoryShare;
 import skytile.save.consumers.CoordinatorState;
 import skytile.save.consumers.CoordinatorState.Entry;
 import skytile.save.consumers.GroupDoubt;
@@ -133,7 +134,9 @@ class CommitCopyTest {
   private CoordinatorLog logOf(List<Entry> entries) {
     var store = new CoordinatorState();
     store.put(entries);
-    var log = new CoordinatorLog(store.whole(), Long.MAX_VALUE, new GroupAdmission(() -> 0));
+    var log =
+        new CoordinatorLog(
+            store.whole(), Long.MAX_VALUE, new GroupAdmission(() -> 0, MemoryShare.DEFAULT_MIB));
     stores.put(log, store);
     return log;
   }

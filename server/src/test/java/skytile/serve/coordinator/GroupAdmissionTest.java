@@ -4,24 +4,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.apache.kafka.coordinator.group.generated.CoordinatorRecordType;
 import org.junit.jupiter.api.Test;
+import skytile.limit.MemoryShare;
 import skytile.save.consumers.CoordinatorState;
 
 class GroupAdmissionTest {
   private long nowNanos;
-  private final GroupAdmission admission = new GroupAdmission(() -> nowNanos);
+  private final GroupAdmission admission =
+      new GroupAdmission(() -> nowNanos, MemoryShare.DEFAULT_MIB);
 
   @Test
   void aLoginAtItsCapGoesOnInItsGroupsAndTakesNothingFromOthers() {
@@ -90,14 +95,42 @@ class GroupAdmissionTest {
   void aFullLoginsGroupIsAssignedNoMoreThanItsRoom() {
     store("/small", 500);
     store("/mine", 60_500);
-    admission.admitAssignment("/small", 16 * 256 * 12);
+    admission.admitAssignment("/small", 16 * 256);
     store("/theirs", GroupAdmission.ANONYMOUS.bytes());
 
-    assertThatThrownBy(() -> admission.admitAssignment("/small", 16 * 256 * 12))
+    assertThatThrownBy(() -> admission.admitAssignment("/small", 16 * 256))
         .isInstanceOf(GroupAuthorizationException.class);
-    admission.admitAssignment("/small", 16 * 8 * 12);
-    admission.admitAssignment("/mine", 16 * 256 * 12);
+    admission.admitAssignment("/small", 16 * 8);
+    admission.admitAssignment("/mine", 16 * 256);
     admission.admitAssignment("/theirs", 0);
+  }
+
+  @Test
+  void withLittleMemoryOneLoginLeavesRoomForOthersAndAllTogetherAreBounded() {
+    var small = new GroupAdmission(() -> nowNanos, 512);
+    long anonymous = assignUntilRefused(small, "");
+    small.admitAssignment("/narrow", 8);
+    long[] ofLogins =
+        IntStream.range(0, 40).mapToLong(it -> assignUntilRefused(small, "l" + it)).toArray();
+
+    assertThat(ofLogins[8]).isEqualTo(ofLogins[0]).isGreaterThan(10_000);
+    assertThat(300 * (anonymous + LongStream.of(ofLogins).sum())).isLessThan(96 << 20);
+  }
+
+  private static long assignUntilRefused(GroupAdmission admission, String login) {
+    var serde = new GroupCoordinatorRecordSerde();
+    for (int groups = 0; ; groups++) {
+      String group = login + "/" + groups;
+      if (catchThrowable(() -> admission.admitAssignment(group, 4096))
+          instanceof GroupAuthorizationException) {
+        return groups * 4096L;
+      }
+      CoordinatorRecord target =
+          GroupCoordinatorRecordHelpers.newConsumerGroupTargetAssignmentTombstoneRecord(group, "m");
+      admission.noteGrowth(
+          new CoordinatorState.Entry(serde.serializeKey(target), Optional.of(new byte[0])),
+          4 * 4096);
+    }
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.junit.jupiter.api.Test;
+import skytile.limit.MemoryShare;
 import skytile.save.consumers.CoordinatorState;
 import skytile.save.consumers.CoordinatorState.Entry;
 import skytile.world.Await;
@@ -69,7 +70,7 @@ class WrongClocksTest {
   }
 
   private RunningCoordinator start(Duration sweep) {
-    GroupAdmission admission = new GroupAdmission(System::nanoTime);
+    GroupAdmission admission = new GroupAdmission(System::nanoTime, MemoryShare.DEFAULT_MIB);
     log = new CoordinatorLog(store.whole(), Long.MAX_VALUE, admission);
     return new RunningCoordinator(log, admission, List.of(), sweep);
   }

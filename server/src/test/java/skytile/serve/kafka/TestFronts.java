@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -23,6 +24,7 @@ import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.apache.kafka.common.serialization.LongDeserializer;
 import skytile.cluster.security.Tokens;
 import skytile.limit.Limiter;
+import skytile.limit.MemoryShare;
 import skytile.publish.offsets.PageFolder;
 import skytile.publish.pull.Subscriptions;
 import skytile.publish.topic.CountFolders;
@@ -89,7 +91,7 @@ public final class TestFronts implements AutoCloseable {
       Supplier<KafkaLimits> limits,
       Optional<SslContext> tls,
       KafkaLogins logins) {
-    this(count, survey, alerts, limits, tls, logins, MAX_GROUP_BYTES);
+    this(count, survey, alerts, limits, tls, logins, MAX_GROUP_BYTES, _ -> MemoryShare.DEFAULT_MIB);
   }
 
   TestFronts(
@@ -99,14 +101,20 @@ public final class TestFronts implements AutoCloseable {
       Supplier<KafkaLimits> limits,
       Optional<SslContext> tls,
       KafkaLogins logins,
-      long maxGroupBytes) {
+      long maxGroupBytes,
+      IntUnaryOperator memoryMibOf) {
     view = new BrokerView("test", List.of(), 0);
     List<Broker> brokers = new ArrayList<>();
     for (int id = 0; id < count; id++) {
       var topics = new ServedTopics(survey, alerts, new InMemory(), List.of());
       int self = id;
       var groups =
-          new ConsumerGroups(store, maxGroupBytes, topics, () -> view.coordinator() == self);
+          new ConsumerGroups(
+              store,
+              maxGroupBytes,
+              memoryMibOf.applyAsInt(id),
+              topics,
+              () -> view.coordinator() == self);
       KafkaFront front =
           new KafkaFront(
               id, () -> view, topics, () -> unheard.ifPresent(topics::serve), groups, logins);

@@ -4,19 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.limit.MemoryShare;
 import skytile.publish.topic.TopicDefinition;
 import skytile.serve.coordinator.ConsumerGroups;
 import skytile.world.Await;
-import skytile.world.KnownBug;
 
 /** Anonymous groups of the new protocol, whose short subscription comes to have many partitions. */
 class WideAssignmentsTest {
@@ -30,15 +35,18 @@ class WideAssignmentsTest {
   private static final short REFUSED = Errors.GROUP_AUTHORIZATION_FAILED.code();
 
   private final MadeUpSurvey survey = new MadeUpSurvey();
+
+  /** The second has the least memory, and coordinates once the first is killed. */
   private final TestFronts fronts =
       new TestFronts(
-          1,
+          2,
           survey,
           survey,
           TestFronts::usualLimits,
           Optional.empty(),
           (_, _) -> Optional.empty(),
-          ConsumerGroups.USUAL_MAX_BYTES);
+          ConsumerGroups.USUAL_MAX_BYTES,
+          id -> id == 0 ? MemoryShare.DEFAULT_MIB : 512);
 
   private void serveWideTopics() {
     fronts.serve(
@@ -78,13 +86,46 @@ class WideAssignmentsTest {
 
   /** A histogram of a node's heap gave the 300 bytes. The smallest heap has 256 MiB. */
   @Test
-  @KnownBug(value = "pattern-subscriptions-stop-coordinators", fails = "heap of the assignments")
   void strangersAssignmentsLeaveHalfOfTheSmallestHeap() throws Exception {
-    try (var client = new RawKafkaClient(fronts.port(0))) {
-      long partitions = fill(client, true).stream().mapToLong(it -> it.partitions).sum();
-
-      assertThat(300 * partitions).as("heap of the assignments").isLessThan(128 << 20);
+    fronts.kill(0);
+    try (var client = new RawKafkaClient(fronts.port(1))) {
+      assertLeaveHalfOfTheSmallestHeap(fill(client, true));
     }
+  }
+
+  @Test
+  void aSmallNodeThatTakesOverLoadsOnlyWhatFitsAndKeepsEveryCommit() throws Exception {
+    List<Member> members;
+    try (var client = new RawKafkaClient(fronts.port(0))) {
+      members = fill(client, true).stream().filter(it -> it.partitions > 0).toList();
+      for (Member each : members) {
+        each.commit();
+      }
+    }
+    fronts.kill(0);
+
+    try (var client = new RawKafkaClient(fronts.port(1));
+        var admin = fronts.admin(Map.of())) {
+      for (Member each : members) {
+        each.client = client;
+        Await.until(
+            "a coordinator",
+            () ->
+                each.beat() != Errors.NOT_COORDINATOR.code()
+                    && each.error != Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+        each.settle();
+        assertThat(admin.listConsumerGroupOffsets(each.group).partitionsToOffsetAndMetadata().get())
+            .hasSize(1);
+      }
+      assertLeaveHalfOfTheSmallestHeap(members);
+    }
+  }
+
+  private static void assertLeaveHalfOfTheSmallestHeap(List<Member> members) {
+    assertThat(300 * members.stream().mapToLong(it -> it.partitions).sum())
+        .as("heap of the assignments")
+        .isPositive()
+        .isLessThan(128 << 20);
   }
 
   /**
@@ -111,7 +152,7 @@ class WideAssignmentsTest {
   }
 
   private static final class Member {
-    final RawKafkaClient client;
+    RawKafkaClient client;
     final String group;
     final String id;
     final boolean byPattern;
@@ -130,6 +171,21 @@ class WideAssignmentsTest {
       Await.until(
           "an assignment or a refusal",
           () -> beat() == REFUSED || partitions == TOPICS * PARTITIONS);
+    }
+
+    void commit() throws Exception {
+      var topic =
+          new OffsetCommitRequestTopic()
+              .setName(NAMES.getFirst())
+              .setPartitions(List.of(new OffsetCommitRequestPartition()));
+      var commit =
+          new OffsetCommitRequestData()
+              .setGroupId(group)
+              .setMemberId(id)
+              .setGenerationIdOrMemberEpoch(epoch)
+              .setTopics(List.of(topic));
+      var answer = client.ask(commit, 9, OffsetCommitResponseData.class);
+      assertThat(answer.topics().getFirst().partitions().getFirst().errorCode()).isZero();
     }
 
     void leave() throws Exception {
@@ -153,6 +209,7 @@ class WideAssignmentsTest {
       error = answer.errorCode();
       if (error == Errors.UNKNOWN_MEMBER_ID.code()) {
         epoch = 0;
+        partitions = 0;
       } else if (error == Errors.NONE.code()) {
         epoch = answer.memberEpoch();
       }

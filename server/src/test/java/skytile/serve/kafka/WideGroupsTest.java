@@ -35,6 +35,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import skytile.limit.MemoryShare;
 import skytile.publish.topic.TopicDefinition;
 import skytile.serve.coordinator.ConsumerGroups;
 import skytile.world.Await;
@@ -55,7 +56,8 @@ class WideGroupsTest {
           TestFronts::usualLimits,
           Optional.empty(),
           (_, _) -> Optional.empty(),
-          ConsumerGroups.USUAL_MAX_BYTES);
+          ConsumerGroups.USUAL_MAX_BYTES,
+          _ -> MemoryShare.DEFAULT_MIB);
 
   @AfterEach
   void close() {
