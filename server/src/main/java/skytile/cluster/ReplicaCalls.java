@@ -109,6 +109,10 @@ public final class ReplicaCalls {
     return peers.distances().nearestFirst(holders(known, shard));
   }
 
+  public boolean isReplica(ClusterMap known, int shard) {
+    return known.replicas().get(shard).contains(peers.self());
+  }
+
   /** Whether this node holds a replica of the shard, but not its site's first. */
   public boolean isLaterReplica(ClusterMap known, int shard) {
     return ranked(known, shard).indexOf(peers.self()) > 0;

@@ -17,6 +17,7 @@ import skytile.alert.LongHistory;
 import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
 import skytile.cluster.ByShard;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Requester;
@@ -117,17 +118,29 @@ public final class AlertSource {
    * Some alerts of one shard.
    *
    * @param heads if their owner has worked them out, as in {@link Heads#bytes}
+   * @param onlyRecords whether the asker keeps the heads, and wants just the records of each
+   *     history. The rows' lengths then bound those. Since {@link FeatureLevel#CORRECTIONS}
    */
-  public record Order(int shard, AlertKeys rows, byte[] heads, int[] headEnds) {
+  public record Order(
+      int shard, AlertKeys rows, byte[] heads, int[] headEnds, boolean onlyRecords) {
+    public Order(int shard, AlertKeys rows, byte[] heads, int[] headEnds) {
+      this(shard, rows, heads, headEnds, false);
+    }
+
     public Order(int shard, AlertKeys rows) {
       this(shard, rows, Alerts.NONE.heads(), Alerts.NONE.headEnds());
+    }
+
+    static Order ofRecords(int shard, AlertKeys rows) {
+      return new Order(shard, rows, Alerts.NONE.heads(), Alerts.NONE.headEnds(), true);
     }
   }
 
   /**
    * The answer to an order.
    *
-   * @param joined stands for {@code alerts}, if the order's heads were used
+   * @param joined stands for {@code alerts}, if the order's heads were used or it was only for
+   *     records
    */
   public record Built(int shard, Alerts alerts, Optional<AlertBytes> joined) {
     Built(int shard, Alerts alerts) {
@@ -271,7 +284,9 @@ public final class AlertSource {
     }
 
     private boolean isJoined(Order order) {
-      return order.headEnds().length > 0 || onlyIfCached.contains(order.shard());
+      return order.onlyRecords()
+          || order.headEnds().length > 0
+          || onlyIfCached.contains(order.shard());
     }
 
     private CompletableFuture<Order> whenApplied(Order order) {
@@ -344,7 +359,9 @@ public final class AlertSource {
 
     private Optional<Built> join(Order order, ShardStore store, Withdrawals withdrawals) {
       int first = joined.size();
-      if (order.headEnds().length == 0
+      if (order.onlyRecords()) {
+        StoredHistories.addRecords(store, order.rows(), recipe, joined);
+      } else if (order.headEnds().length == 0
           || !new Heads(order.rows(), recipe, order.heads(), order.headEnds())
               .join(store, withdrawals, onlyIfCached.contains(order.shard()), joined)) {
         return Optional.empty();

@@ -2,19 +2,14 @@ package skytile.owner;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import skytile.alert.LightAlert;
 import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
-import skytile.exposure.DetectionLayout;
 import skytile.exposure.Withdrawals;
-import skytile.store.read.FoundCurves;
-import skytile.store.read.OpenCurves;
 import skytile.store.shard.ShardStore;
-import skytile.wire.ByteSink;
 
 /**
  * The scalar fields of some alerts, which nobody changes.
@@ -79,48 +74,43 @@ public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
   boolean join(
       ShardStore store, Withdrawals withdrawals, boolean onlyIfCached, AlertBytes.Builder out) {
     long[] objects = keys.where(row -> alert(row).historyLength() > 0).objects();
-    if (onlyIfCached && !store.isIndexCached(objects)) {
-      return false;
-    }
-    try (FoundCurves found = store.find(objects, 0, keys.lastExposure() - 1)) {
-      if (onlyIfCached && !found.isCached()) {
-        return false;
-      }
-      DetectionLayout layout = recipe.schema().history();
-      try (OpenCurves curves = found.open(layout.wanted())) {
-        for (int row = 0; row < size(); row++) {
-          int object = Arrays.binarySearch(objects, keys.objectIds()[row]);
-          long through = keys.exposureId(row) - 1;
-          join(
-              row,
-              to -> curves.write(object, through, layout, ByteSink.into(to)),
-              withdrawals,
-              out);
-        }
-      }
-      return true;
-    }
+    return StoredHistories.read(
+        store,
+        keys,
+        objects,
+        recipe,
+        onlyIfCached,
+        (history, row) -> {
+          if (alert(row).nWithdrawn() == 0) {
+            join(row, history, out);
+          } else {
+            joinWithList(row, history, withdrawals, out);
+          }
+        });
   }
 
-  /** Adds one whole alert, with a step that appends the records of its history. */
-  private void join(
-      int row, Consumer<ByteBuffer> history, Withdrawals withdrawals, AlertBytes.Builder out) {
+  /** Adds a whole alert that lists nothing withdrawn, with a step that appends its records. */
+  void join(int row, Consumer<ByteBuffer> history, AlertBytes.Builder out) {
     LightAlert light = alert(row);
     ByteBuffer alert = out.begin(light.mostWholeBytes());
-    if (light.nWithdrawn() == 0) {
-      if (light.writeUpToRecords(ByteArrays.EMPTY_ARRAY, alert)) {
-        history.accept(alert);
-      }
-      alert.put((byte) 0);
-    } else {
-      // The list comes before the records that it is made from.
-      byte[] room = new byte[light.mostWholeBytes()];
-      ByteBuffer records = ByteBuffer.wrap(room);
-      history.accept(records);
-      LongPredicate isWithdrawn = withdrawals.asOf(keys.exposureId(row));
-      byte[] list = light.listWithdrawn(room, records.position(), isWithdrawn);
-      light.writeWith(list, () -> alert.put(records.flip()), alert);
+    if (light.writeUpToRecords(ByteArrays.EMPTY_ARRAY, alert)) {
+      history.accept(alert);
     }
+    alert.put((byte) 0);
+    out.end();
+  }
+
+  /** The list comes before the records that it is made from. */
+  private void joinWithList(
+      int row, Consumer<ByteBuffer> history, Withdrawals withdrawals, AlertBytes.Builder out) {
+    LightAlert light = alert(row);
+    byte[] room = new byte[light.mostWholeBytes()];
+    ByteBuffer records = ByteBuffer.wrap(room);
+    history.accept(records);
+    LongPredicate isWithdrawn = withdrawals.asOf(keys.exposureId(row));
+    byte[] list = light.listWithdrawn(room, records.position(), isWithdrawn);
+    ByteBuffer alert = out.begin(room.length);
+    light.writeWith(list, () -> alert.put(records.flip()), alert);
     out.end();
   }
 

@@ -3,6 +3,7 @@ package skytile.owner;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -12,11 +13,13 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
+import skytile.alert.LightAlert;
 import skytile.alert.LongHistory;
 import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
 import skytile.cluster.ByShard;
 import skytile.cluster.ClusterMap;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.ReplicaCalls;
 import skytile.cluster.ReplicaCalls.Patience;
 import skytile.owner.AlertSource.BuildAlerts;
@@ -32,6 +35,9 @@ final class HistoryFetch {
   /** Longer histories keep a disk busy, so that even late streams do better to share them all. */
   private static final int LIGHT_MEAN_BYTES = 16 << 10;
 
+  /** A longer history costs more to copy beside its head than that does to send and get back. */
+  private static final int COPIED_MEAN_BYTES = 4 << 10;
+
   private static final int NO_SHARD = -1;
 
   private final ReplicaCalls replicas;
@@ -44,7 +50,13 @@ final class HistoryFetch {
   private final int[] shardOfRow;
   private final SortedMap<Integer, IntArrayList> rowsOfShard;
 
-  /** An alert whose head shows that it has no history goes to no shard. */
+  /** The shards whose alerts this node joins itself, so that no head crosses a link. */
+  private final BitSet joinedHere = new BitSet();
+
+  /**
+   * An alert without a history goes to no shard, unless its neighbours are built on this node. It
+   * then lies among them, and a socket takes them all in one piece.
+   */
   HistoryFetch(
       ReplicaCalls replicas, ClusterMap known, Heads heads, boolean live, Patience patience) {
     this.replicas = replicas;
@@ -55,10 +67,34 @@ final class HistoryFetch {
     this.live = live;
     this.patience = patience;
     shardOfRow = keys.shards(known.charter());
+    BitSet bare = new BitSet(shardOfRow.length);
+    BitSet asked = new BitSet();
+    BitSet needHeads = new BitSet();
     for (int row = 0; row < shardOfRow.length; row++) {
-      shardOfRow[row] = heads.alert(row).historyLength() == 0 ? NO_SHARD : shardOfRow[row];
+      LightAlert head = heads.alert(row);
+      int entries = head.historyLength();
+      if (entries == 0) {
+        bare.set(row);
+      } else {
+        asked.set(shardOfRow[row]);
+        if (head.nWithdrawn() > 0 || entries > LongHistory.mostShort(recipe.schema().history())) {
+          needHeads.set(shardOfRow[row]);
+        }
+      }
+    }
+    BitSet held = new BitSet();
+    asked.stream().filter(it -> replicas.isReplica(known, it)).forEach(held::set);
+    bare.stream().filter(it -> !held.get(shardOfRow[it])).forEach(it -> shardOfRow[it] = NO_SHARD);
+    if (known.has(FeatureLevel.CORRECTIONS) && isMeanAtMost(COPIED_MEAN_BYTES)) {
+      joinedHere.or(asked);
+      joinedHere.andNot(held);
+      joinedHere.andNot(needHeads);
     }
     rowsOfShard = AlertKeys.rowsByShard(shardOfRow);
+  }
+
+  private boolean isMeanAtMost(int curveBytes) {
+    return keys.allCurveBytes() <= (long) curveBytes * keys.size();
   }
 
   private List<Integer> shards() {
@@ -85,7 +121,7 @@ final class HistoryFetch {
    * here, cold or not.
    */
   private CompletableFuture<List<Built>> fromNearest(boolean isLate) {
-    if (isLate && keys.allCurveBytes() <= (long) LIGHT_MEAN_BYTES * keys.size()) {
+    if (isLate && isMeanAtMost(LIGHT_MEAN_BYTES)) {
       return replicas
           .ask(shards(), patience, some -> request(some, List.of()))
           .thenApply(ByShard::join);
@@ -120,6 +156,9 @@ final class HistoryFetch {
 
   private Order order(int shard) {
     int[] rows = requireNonNull(rowsOfShard.get(shard)).toIntArray();
+    if (joinedHere.get(shard)) {
+      return Order.ofRecords(shard, keys.select(rows));
+    }
     Heads some = heads.select(rows);
     return some.areJoinable()
         ? new Order(shard, some.keys(), some.bytes(), some.ends())
@@ -132,17 +171,20 @@ final class HistoryFetch {
     long runs = 0;
     long ownBytes = 0;
     for (int row = 0, last = NO_SHARD; row < shardOfRow.length; row++) {
-      if (shardOfRow[row] == NO_SHARD) {
+      if (shardOfRow[row] == NO_SHARD || joinedHere.get(shardOfRow[row])) {
         ownBytes += recipe.schema().maxHeadBytes();
       } else if (shardOfRow[row] != last) {
         last = shardOfRow[row];
         runs++;
       }
     }
-    boolean shares = bytes >= runs * LEAST_SHARED_BYTES;
-    for (Built built : answers) {
-      bytes -= shares && built.joined().isPresent() ? built.length() : 0;
-    }
+    long joinedBytes =
+        answers.stream()
+            .filter(it -> it.joined().isPresent() && !joinedHere.get(it.shard()))
+            .mapToLong(Built::length)
+            .sum();
+    boolean shares = joinedBytes >= runs * LEAST_SHARED_BYTES;
+    bytes -= shares ? joinedBytes : 0;
     AlertBytes.Builder out = new AlertBytes.Builder(shardOfRow.length, bytes + ownBytes);
     NavigableMap<Integer, LongHistory> leftOut = new TreeMap<>();
     Built[] byShard = new Built[known.charter().shards()];
@@ -155,7 +197,9 @@ final class HistoryFetch {
       }
       Built built = byShard[shardOfRow[row]];
       int at = next[shardOfRow[row]]++;
-      if (built.joined().isEmpty()) {
+      if (joinedHere.get(built.shard())) {
+        heads.join(row, to -> built.joined().orElseThrow().copy(at, to), out);
+      } else if (built.joined().isEmpty()) {
         built.alerts().write(at, out.begin(built.alerts().length(at)));
         out.end();
         LongHistory history = built.alerts().longHistory(at);

@@ -23,6 +23,7 @@ import skytile.alert.AlertField;
 import skytile.alert.HeadReader;
 import skytile.alert.ObjectState;
 import skytile.alert.Recipe;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.Peers;
 import skytile.exposure.Band;
 import skytile.exposure.Coverage;
@@ -144,7 +145,45 @@ class OwnersSimulationTest {
     assertThat(asked).containsExactly(1);
   }
 
+  @Test
+  void noHeadCrossesALinkToFetchAShortHistory() {
+    site =
+        Site.where(
+            it ->
+                it.first.members().size() > it.first.charter().replicas()
+                    && it.first.has(FeatureLevel.CORRECTIONS));
+    for (long id = 1; id <= 8; id++) {
+      expose(id);
+    }
+    site.timeline.rest(Duration.ofSeconds(30));
+    List<AlertSource.Order> crossed = new ArrayList<>();
+    for (Site.Machine server : site.machines.subList(0, site.first.members().size())) {
+      for (Site.Machine machine : site.machines) {
+        Peers peers = machine.services.peers();
+        Peers owner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
+        new AlertSource(machine.life.world(), owner, machine.services.shards());
+        peers.handle(
+            AlertSource.BuildAlerts.class,
+            request -> {
+              crossed.addAll(machine.equals(server) ? List.of() : request.orders());
+              return owner.call(owner.self(), request);
+            });
+      }
+      checkAgainstWalks(server, 8);
+    }
+
+    assertThat(crossed).isNotEmpty().allMatch(it -> it.onlyRecords() && it.heads().length == 0);
+  }
+
   private void check(Site.Machine server, long id) {
+    Heads heads = checkAgainstWalks(server, id);
+    var columns = HeadReader.decode(RECIPE.schema(), heads.bytes(), heads.size());
+    assertThat(Arrays.stream(columns.longs(AlertField.N_HISTORY)))
+        .anyMatch(it -> it > ObjectState.LEAST_HISTORY);
+    assertThat(Arrays.stream(columns.doubles(AlertField.LAST_LIMIT_MJD))).anyMatch(it -> it > 0);
+  }
+
+  private Heads checkAgainstWalks(Site.Machine server, long id) {
     var world = server.life.world();
     var waits = new LiveWaits(world.loop()::nanoTime, world.delivery());
     var owners =
@@ -167,10 +206,7 @@ class OwnersSimulationTest {
     var expected = walked.stream().map(it -> ByteBuffer.wrap(it.resultNow().bytes(0))).toList();
     assertThat(bytes(whole.join())).isNotEmpty().isEqualTo(expected);
     assertThat(bytes(behind.resultNow())).isEqualTo(expected);
-    var columns = HeadReader.decode(RECIPE.schema(), heads.join().bytes(), keys.size());
-    assertThat(Arrays.stream(columns.longs(AlertField.N_HISTORY)))
-        .anyMatch(it -> it > ObjectState.LEAST_HISTORY);
-    assertThat(Arrays.stream(columns.doubles(AlertField.LAST_LIMIT_MJD))).anyMatch(it -> it > 0);
+    return heads.join();
   }
 
   private void expose(long id) {
