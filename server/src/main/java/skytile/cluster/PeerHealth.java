@@ -28,7 +28,8 @@ import skytile.world.Scheduler;
  *   <li>whether it is <em>silent</em>: a late answer prompted a ping, and it missed that too;
  *   <li>whether it is <em>slow</em>: it answers pings, but lately kept a call too long;
  *   <li>whether it <em>reads slowly</em>: it lately said so in answer to a ping;
- *   <li>whether it is <em>streaming</em>: it has just said that its disk gives all that it can;
+ *   <li>whether it is <em>streaming</em>: it has just said that its disk gives all that it can, or
+ *       its cores while this node is about as busy;
  *   <li>whether it is <em>narrow</em>: its replies lately waited for its link;
  *   <li>whether it is <em>unreached</em>: it has not been heard since it fell silent or a call
  *       failed to get there, or a call for live alerts lately hung until its connection broke;
@@ -51,6 +52,7 @@ public final class PeerHealth {
   private final Scheduler loop;
   private final Peers peers;
   private final Network network;
+  private final Effort effort;
   private final Map<Integer, Long> heardNanos = new ConcurrentHashMap<>();
   private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
   private final Set<Integer> unanswered = ConcurrentHashMap.newKeySet();
@@ -67,6 +69,11 @@ public final class PeerHealth {
     this.network = network;
     this.loop = loop;
     this.peers = peers;
+    effort = new Effort(loop);
+  }
+
+  public Effort effort() {
+    return effort;
   }
 
   /** From now on, whoever waits for this node learns if these reads are slow, or streaming. */
@@ -77,7 +84,8 @@ public final class PeerHealth {
 
   boolean answer(Peers.Ping ping) {
     return !(ping.asksOfDisk() && ownReads.areSlow())
-        && !(ping.asksOfStreaming() && ownReads.isStreaming());
+        && !(ping.asksOfStreaming()
+            && (ownReads.isStreaming() || effort.isWorthAwaitingFor(ping.busyPercent())));
   }
 
   void heard(int node) {
@@ -258,7 +266,7 @@ public final class PeerHealth {
   void ping(int node) {
     if (pinging.add(node)) {
       Futures.listen(
-          peers.call(node, new Peers.Ping(/* asksOfDisk= */ true, false), ANSWER),
+          peers.call(node, new Peers.Ping(/* asksOfDisk= */ true, false, 0), ANSWER),
           readsWell -> {
             if (!readsWell) {
               slowReadsNanos.put(node, loop.nanoTime());
@@ -268,7 +276,8 @@ public final class PeerHealth {
           },
           _ -> loop.schedule(PROBE, () -> pinging.remove(node)));
       Futures.listen(
-          peers.call(node, new Peers.Ping(false, /* asksOfStreaming= */ true), ANSWER),
+          peers.call(
+              node, new Peers.Ping(false, /* asksOfStreaming= */ true, effort.percent()), ANSWER),
           isAtRest -> {
             if (!isAtRest) {
               streamingNanos.put(node, loop.nanoTime());

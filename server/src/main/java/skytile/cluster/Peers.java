@@ -44,11 +44,14 @@ public final class Peers {
    * Asks for a sign of life.
    *
    * @param asksOfDisk to have false for an answer if the node's disk reads slowly
-   * @param asksOfStreaming to have false for an answer if its disk is streaming
+   * @param asksOfStreaming to have false for an answer if its disk is streaming, or its {@link
+   *     Effort} is worth awaiting
+   * @param busyPercent of the asker's cores
    */
-  public record Ping(boolean asksOfDisk, boolean asksOfStreaming) implements Request<Boolean> {
+  public record Ping(boolean asksOfDisk, boolean asksOfStreaming, int busyPercent)
+      implements Request<Boolean> {
     public Ping() {
-      this(false, false);
+      this(false, false, 0);
     }
 
     @Override

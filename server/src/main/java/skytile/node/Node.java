@@ -1,8 +1,10 @@
 package skytile.node;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.Mapping;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -104,6 +106,12 @@ final class Node {
             _ -> log,
             Wiring.services(settings, shards));
     services.peers().health().disclose(ReadTimes.OF_PROCESS);
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    services
+        .peers()
+        .health()
+        .effort()
+        .measure(system::getProcessCpuTime, system.getAvailableProcessors());
     var catalogs =
         new CatalogPeers(
             services.peers(), services.ledger(), shelf, store::spareBytes, world.queries());

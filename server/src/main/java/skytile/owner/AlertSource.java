@@ -17,6 +17,7 @@ import skytile.alert.LongHistory;
 import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
 import skytile.cluster.ByShard;
+import skytile.cluster.Effort;
 import skytile.cluster.FeatureLevel;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
@@ -167,6 +168,7 @@ public final class AlertSource {
   private final World world;
   private final Shards shards;
   private final Owner owner;
+  private final Effort effort;
   private final LongCurves longCurves = new LongCurves();
 
   /** For each shard and lane, the end of the last work on its heads. */
@@ -175,6 +177,7 @@ public final class AlertSource {
   public AlertSource(World world, Peers peers, Shards shards) {
     this.world = world;
     this.shards = shards;
+    effort = peers.health().effort();
     owner =
         new Owner(
             new HotObjects(MemoryShare.HOT_OBJECTS.bytes(), world.loop()::nanoTime),
@@ -345,12 +348,12 @@ public final class AlertSource {
     }
 
     private Optional<Built> heads(Order order, Reading reading) {
-      return Optional.of(
-          new Built(
-              order.shard(),
-              request.live()
-                  ? owner.heads(order.shard(), reading, order.rows())
-                  : owner.pastHeads(reading, order.rows())));
+      if (!request.live()) {
+        return Optional.of(new Built(order.shard(), owner.pastHeads(reading, order.rows())));
+      }
+      Alerts light = owner.heads(order.shard(), reading, order.rows());
+      effort.noteHeadway();
+      return Optional.of(new Built(order.shard(), light));
     }
 
     private Optional<Built> walk(Order order, Reading reading) {

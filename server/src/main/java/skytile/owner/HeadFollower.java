@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import skytile.cluster.Requester;
 import skytile.heads.HeadLog;
 import skytile.save.access.DecidedExposures;
 import skytile.save.ledger.RowQuery;
@@ -154,15 +155,20 @@ final class HeadFollower {
    *     worth making
    */
   CompletableFuture<?> prepare(
-      long first, long last, List<Integer> asked, boolean wantsAll, boolean isLive) {
+      long first,
+      long last,
+      List<Integer> asked,
+      boolean wantsAll,
+      boolean isLive,
+      Requester asker) {
     if (last > reached && (isLive || wantsAll)) {
       hurry(first, last);
     }
     CompletableFuture<Void> begun = live.begun(first, last);
     Executor on = (isLive ? live : behind).pool();
     return begun.isDone()
-        ? makeLacking(first, last, wantsAll ? asked : List.of(), isLive)
-        : begun.thenComposeAsync(_ -> prepare(first, last, asked, wantsAll, isLive), on);
+        ? makeLacking(first, last, wantsAll ? asked : List.of(), isLive, asker)
+        : begun.thenComposeAsync(_ -> prepare(first, last, asked, wantsAll, isLive, asker), on);
   }
 
   private synchronized void hurry(long first, long last) {
@@ -175,7 +181,7 @@ final class HeadFollower {
   }
 
   private CompletableFuture<?> makeLacking(
-      long first, long last, List<Integer> asked, boolean isLive) {
+      long first, long last, List<Integer> asked, boolean isLive, Requester asker) {
     List<Integer> lacking =
         asked.isEmpty() ? asked : HeadMaker.lacking(log.find(first, last), first, last, asked);
     if (lacking.isEmpty()) {
@@ -188,7 +194,7 @@ final class HeadFollower {
     return Futures.all(
             groupsAfter(first - 1, last, DecidedExposures.PAGE).stream()
                 .filter(it -> standsIn || backfill.wouldKeep(it.last()))
-                .map(it -> maker.make(it, all).begun())
+                .map(it -> maker.make(it, all, asker).begun())
                 .toList())
         .thenRunAsync(() -> {}, maker.pool());
   }

@@ -130,6 +130,11 @@ final class HeadMaker {
 
   /** Those of the shards that have not applied the group by its turn are left out. */
   Job make(ExposureGroup group, List<Integer> wanted) {
+    return make(group, wanted, STAYS);
+  }
+
+  /** The same, unless the asker has left by then. */
+  Job make(ExposureGroup group, List<Integer> wanted, Requester asker) {
     var job =
         new Job(
             group.firstId(),
@@ -144,7 +149,7 @@ final class HeadMaker {
     }
     var _ =
         before
-            .thenComposeAsync(_ -> start(group, wanted, job), pool)
+            .thenComposeAsync(_ -> asker.hasLeft() ? DONE : start(group, wanted, job), pool)
             .whenComplete(
                 (_, failure) -> {
                   report(job.last, failure);

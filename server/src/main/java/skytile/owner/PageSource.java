@@ -121,7 +121,8 @@ public final class PageSource {
         return Futures.unavailable("its asker has left");
       }
       return follower
-          .prepare(request.first(), request.last(), open(), request.wantsAll(), request.live())
+          .prepare(
+              request.first(), request.last(), open(), request.wantsAll(), request.live(), asker)
           .thenCompose(_ -> answer(log.find(request.first(), request.last())));
     }
 

@@ -32,6 +32,7 @@ class ReplicaCallsTest {
 
   private final ManualClock clock = new ManualClock();
   private final DirectLinks network = new DirectLinks();
+  private final Peers asker = peers(4);
   private final List<Asked> askedOfTheSlow = new ArrayList<>();
 
   @Test
@@ -148,6 +149,35 @@ class ReplicaCallsTest {
     assertThat(replies).isCompletedWithValue(List.of(List.of(0)));
   }
 
+  /** It makes heads for so many seconds. The other replica would answer at once. */
+  @ParameterizedTest
+  @CsvSource({
+    "90, 80, 60, 17, 18",
+    "33, 33, 60, 17, 18",
+    "90, 80, 6, 6, 10",
+    "90, 80, 0, 0, 3",
+    "90, 30, 60, 0, 3",
+    "10, 80, 60, 0, 3"
+  })
+  void aBusyNodeRepeatsNoWorkOfAnotherThatIsAsBusyAndGetsOn(
+      int itsPercent, int askersPercent, int seconds, int stillOpenAt, int doneAt) {
+    ReplicaCalls replicas = replicas(0, 1);
+    Peers busy = peers(0);
+    busy.health().effort().measure(() -> clock.nanoTime() / 100 * itsPercent, 1);
+    asker.health().effort().measure(() -> clock.nanoTime() / 100 * askersPercent, 1);
+    busy.handle(Read.class, read -> answer(read, 25));
+    clock.advance(Duration.ofSeconds(3));
+    for (int tenth = 0; tenth < 10 * seconds; tenth++) {
+      clock.schedule(Duration.ofMillis(100L * tenth), busy.health().effort()::noteHeadway);
+    }
+
+    var replies = replicas.ask(List.of(0), Read::new);
+    clock.advance(Duration.ofSeconds(stillOpenAt));
+    assertThat(replies).isNotDone();
+    clock.advance(Duration.ofSeconds(doneAt - stillOpenAt));
+    assertThat(replies).isCompletedWithValue(List.of(List.of(0)));
+  }
+
   @Test
   @KnownBug(value = "replica-slow-for-another-cause", fails = "calls in a minute")
   void aReplicaThatAnswersEachCallJustInTimeIsPassedOver() {
@@ -209,7 +239,7 @@ class ReplicaCallsTest {
     ClusterMap map =
         new ClusterMap(1, new Charter(10, 2, shards, 3), MEMBERS, List.of(0, 1, 2), holders, 0);
     var replies =
-        new ReplicaCalls(clock, peers(4), () -> Optional.of(map))
+        new ReplicaCalls(clock, asker, () -> Optional.of(map))
             .askInOrder(map.allShards(), ReplicaCalls.Patience.USUAL, Read::new);
     clock.advance(Duration.ofSeconds(5));
 
@@ -231,7 +261,7 @@ class ReplicaCallsTest {
     ClusterMap map =
         new ClusterMap(
             1, new Charter(10, 2, holders.size(), 2), MEMBERS, List.of(0, 1, 2), holders, 0);
-    return new ReplicaCalls(clock, peers(4), () -> Optional.of(map));
+    return new ReplicaCalls(clock, asker, () -> Optional.of(map));
   }
 
   private CompletableFuture<List<Integer>> answer(Read read, int seconds) {

@@ -14,16 +14,20 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.alert.Recipe;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.filter.Where;
+import skytile.owner.ListScope;
+import skytile.owner.PageSource.ReadHeadPages;
 import skytile.owner.StreamPart;
 import skytile.publish.range.Selection;
 import skytile.publish.range.Selection.Bounds;
@@ -222,6 +226,28 @@ class HeadLogSimulationTest {
     assertThat(workedOut()).isEqualTo((last + 3) * ROWS);
     assertReadsAll(node);
     assertThat(workedOut()).isEqualTo((last + 3) * ROWS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStandInMakesHeadsOnlyIfItsAskerIsStillThereByTheirTurn(boolean stays) {
+    start(3);
+    expose(1);
+    Site.Machine node = site.machines.getFirst();
+    List<Integer> others =
+        site.first.allShards().stream().filter(it -> site.first.firstReplica(it) != 0).toList();
+    var edition = Recipe.of(Recipe.NEWEST).edition();
+    var request =
+        new ReadHeadPages(others, 1, 1, ListScope.ALL, Optional.empty(), edition, true, true);
+    node.life.starveDelivery(Duration.ofSeconds(1));
+    AtomicBoolean hasLeft = new AtomicBoolean();
+    var _ = node.services.pages().read(request, hasLeft::get);
+    site.timeline.rest(Duration.ofMillis(1500));
+    hasLeft.set(!stays);
+    site.timeline.rest(Duration.ofSeconds(60));
+
+    assertThat(node.services.heads().find(1, 1)).hasSize(stays ? 2 : 1);
+    assertThat(workedOut() > ROWS).isEqualTo(stays);
   }
 
   @Test
