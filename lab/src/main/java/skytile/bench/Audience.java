@@ -1,5 +1,6 @@
 package skytile.bench;
 
+import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -90,6 +91,13 @@ final class Audience implements AutoCloseable {
   /** Lets the returning subscribers connect. */
   void callBack() {
     returned.countDown();
+  }
+
+  /** Has those who read from a node resume elsewhere. */
+  void leave(URI node) throws IOException {
+    for (RawSubscriber subscriber : subscribers) {
+      subscriber.leave(node);
+    }
   }
 
   void awaitConnected() throws InterruptedException, ExecutionException {

@@ -44,6 +44,8 @@ final class RawSubscriber {
    */
   record Absence(long exposureId, boolean disconnects, CountDownLatch over) {}
 
+  private record Connection(URI node, RawResponse body) {}
+
   private final Client client;
   private final NodeOrder<URI> nodes;
   private final SplittableRandom random;
@@ -61,6 +63,7 @@ final class RawSubscriber {
 
   private double bytesPerSecond = Double.POSITIVE_INFINITY;
   private long freeNanos = System.nanoTime();
+  private volatile @Nullable Connection connection;
   private @Nullable Absence absence;
   private OptionalInt addressNumber = OptionalInt.empty();
 
@@ -84,6 +87,14 @@ final class RawSubscriber {
   /** From now on it reads no faster than a link of this rate would carry. */
   void limitTo(double rate) {
     bytesPerSecond = rate;
+  }
+
+  /** Cuts its stream if that is on this node. Any thread may call it. */
+  void leave(URI node) throws IOException {
+    Connection open = connection;
+    if (open != null && open.node.equals(node)) {
+      open.body.close();
+    }
   }
 
   void plan(Absence coming) {
@@ -125,6 +136,7 @@ final class RawSubscriber {
           returnToMark();
         }
         URI node = nodes.current();
+        connection = new Connection(node, body);
         if (addressNumber.isPresent()) {
           body.comeFrom(addressNumber.getAsInt(), node);
         }

@@ -35,6 +35,10 @@ record RoundRunner(
     List<SubscriberChoice> interests,
     Announcer announcer) {
   private static final Duration POLL = Duration.ofMillis(2);
+
+  /** Our clients leave a frozen node within this time. These subscribers ask no questions. */
+  private static final Duration NOTICING = Duration.ofSeconds(2);
+
   private static final String BUILT_BYTES = "skytile_stream_fetched_bytes_total";
   private static final String DECISION_SECONDS = "skytile_last_decision_seconds";
 
@@ -105,6 +109,10 @@ record RoundRunner(
               () -> {
                 Thread.sleep(fault.delay);
                 trap.spring();
+                if (!fault.spareSubscribers) {
+                  Thread.sleep(NOTICING);
+                  audience.leave(client.endpoints().nodes().get(fault.node));
+                }
                 return true;
               });
       try {
