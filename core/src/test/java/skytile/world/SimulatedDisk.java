@@ -30,6 +30,8 @@ public final class SimulatedDisk implements Disk {
   private final TreeMap<String, Content> durableFiles = new TreeMap<>();
   private final List<Consumer<Map<String, Content>>> unsyncedNames = new ArrayList<>();
   private long capacityBytes = Long.MAX_VALUE;
+  private String limitedPrefix = "";
+  private long limitedBytes = Long.MAX_VALUE;
   private long changesUntilFailure = Long.MAX_VALUE;
   private Set<Call> failing = Set.of();
   private int oneIn = 1;
@@ -75,6 +77,12 @@ public final class SimulatedDisk implements Disk {
   /** Leaves only this much room. A write that does not fit is written in part, and fails. */
   public synchronized void fillUp(long freeBytes) {
     capacityBytes = usedBytes() + freeBytes;
+  }
+
+  /** Has no room for another file whose name begins so, once those take this much. */
+  public synchronized void limit(String prefix, long bytes) {
+    limitedPrefix = prefix;
+    limitedBytes = bytes;
   }
 
   /**
@@ -214,6 +222,11 @@ public final class SimulatedDisk implements Disk {
   @Override
   public synchronized Output create(String name) {
     failIf(strikes(Call.OPEN), "Too many open files");
+    if (!limitedPrefix.isEmpty() && name.startsWith(limitedPrefix)) {
+      var alike = files.subMap(limitedPrefix, limitedPrefix + Character.MAX_VALUE).values();
+      failIf(
+          alike.stream().mapToLong(it -> it.size).sum() >= limitedBytes, "No space left on device");
+    }
     Content file = new Content();
     changeNames(folder -> folder.put(name, file));
     return new Handle(file);

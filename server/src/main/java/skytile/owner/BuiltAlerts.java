@@ -2,6 +2,7 @@ package skytile.owner;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import skytile.alert.LongHistory;
 import skytile.buffer.AlertBytes;
 
@@ -27,6 +28,15 @@ public record BuiltAlerts(AlertBytes bytes, NavigableMap<Integer, LongHistory> l
     return new BuiltAlerts(out.build(), select(leftOut, rows));
   }
 
+  /** A range of rows where they lie, which keeps their slabs alive. */
+  public BuiltAlerts share(int from, int to) {
+    AlertBytes.Builder out = new AlertBytes.Builder(to - from, 0);
+    for (int row = from; row < to; row++) {
+      out.share(bytes, row);
+    }
+    return new BuiltAlerts(out.build(), select(leftOut, IntStream.range(from, to).toArray()));
+  }
+
   /** What is left out of some rows, by their places among those. */
   public static NavigableMap<Integer, LongHistory> select(
       NavigableMap<Integer, LongHistory> leftOut, int[] rows) {
@@ -39,6 +49,11 @@ public record BuiltAlerts(AlertBytes bytes, NavigableMap<Integer, LongHistory> l
 
   /** What they count for in a cache. */
   public long weight() {
-    return 4096 + bytes.weight() + bytes.size() * ROW_BYTES;
+    return weightOf(bytes.size(), bytes.weight());
+  }
+
+  /** The same for so many rows, which take so much outside the heap. */
+  public static long weightOf(int rows, long bytes) {
+    return 4096 + bytes + rows * ROW_BYTES;
   }
 }

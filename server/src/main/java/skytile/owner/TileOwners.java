@@ -223,12 +223,6 @@ public final class TileOwners {
             new HistoryFetch(replicas, known, heads, live, patience(live)).run(isLate, finisher));
   }
 
-  /** Owners no longer keep what they have walked. */
-  public CompletableFuture<BuiltAlerts> wholeIfWalked(
-      AlertKeys keys, Recipe recipe, Supplier<CompletableFuture<BuiltAlerts>> otherwise) {
-    return otherwise.get();
-  }
-
   public CompletableFuture<Alerts> build(long objectId, long alertId, Recipe recipe) {
     return askReplica(
         objectId,

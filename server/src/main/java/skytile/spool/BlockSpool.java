@@ -1,5 +1,7 @@
 package skytile.spool;
 
+import static java.util.Comparator.naturalOrder;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -7,15 +9,15 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
-import java.util.function.LongToDoubleFunction;
+import java.util.function.Supplier;
 import skytile.buffer.SlabRanges;
+import skytile.spool.Demand.Level;
 
 /**
  * Keeps {@link SpooledBlock blocks} until the readers have passed them. They may take half of the
  * memory, and what the histories leave of the rest. Past that the longest idle goes. It goes to a
- * file if readers in earlier exposures have wanted it ever since it was built, since writing costs
- * a tenth of reading the store again. So streams that are on time, and a lone replay, have nothing
- * written. Any thread may use it.
+ * file if readers have yet to come to it, since writing costs a tenth of reading the store again.
+ * So streams that keep up, and a lone replay, have nothing written. Any thread may use it.
  */
 final class BlockSpool {
   /** This part of the memory may wait for a file. Past that, blocks go without one. */
@@ -31,7 +33,7 @@ final class BlockSpool {
   private final long memoryBytes;
   private final long heapBytes;
   private final LongSupplier roomBytes;
-  private final LongToDoubleFunction demand;
+  private final Supplier<Demand> demand;
 
   /** The longest idle first. */
   private final SequencedSet<SpooledBlock> recent = new LinkedHashSet<>();
@@ -39,6 +41,7 @@ final class BlockSpool {
   private final AtomicLong filedRows = new AtomicLong();
   private List<SpooledBlock> waiting = new ArrayList<>();
   private volatile long recentBytes;
+  private long nextSweepBytes;
 
   /** With those that are being written. */
   private long waitingBytes;
@@ -50,14 +53,13 @@ final class BlockSpool {
    *
    * @param heapBytes for finding the rows that lie in files
    * @param roomBytes gives what the histories leave of the memory
-   * @param demand gives how many readings of an exposure those want who are in it or about to come
    */
   BlockSpool(
       SpoolFiles files,
       long memoryBytes,
       long heapBytes,
       LongSupplier roomBytes,
-      LongToDoubleFunction demand) {
+      Supplier<Demand> demand) {
     this.files = files;
     this.memoryBytes = memoryBytes;
     this.heapBytes = heapBytes;
@@ -70,7 +72,6 @@ final class BlockSpool {
   }
 
   synchronized void add(SpooledBlock block) {
-    block.wasAwaited = isAwaitedFromBehind(block.exposureId);
     recent.add(block);
     recentBytes += block.weight;
   }
@@ -84,8 +85,8 @@ final class BlockSpool {
 
   void trim() {
     synchronized (this) {
-      while (!recent.isEmpty() && mustGo(recent.getFirst())) {
-        evict(recent.removeFirst());
+      if (recentBytes > Math.min(nextSweepBytes, mostBytes())) {
+        sweep(demand.get());
       }
       if (isWriting || waiting.isEmpty() || waitingBytes < memoryBytes / FILE_PART) {
         return;
@@ -95,27 +96,44 @@ final class BlockSpool {
     files.inBackground(this::writeWaiting);
   }
 
-  private boolean mustGo(SpooledBlock idlest) {
-    boolean isFull = recentBytes > roomBytes.getAsLong();
-    return (isFull && recentBytes > memoryBytes / 2)
-        || (recentBytes > memoryBytes / PASSED_PART
-            && demand.applyAsDouble(idlest.exposureId) == 0);
+  private long mostBytes() {
+    return Math.max(roomBytes.getAsLong(), memoryBytes / 2);
   }
 
-  private synchronized void evict(SpooledBlock block) {
+  /** It frees a file's worth more than it must, since finding the demand is dear. */
+  private void sweep(Demand now) {
+    long mostBytes = mostBytes() - memoryBytes / FILE_PART;
+    List<SpooledBlock> passed =
+        recent.stream().filter(it -> demandOf(it, now) == Level.NONE).toList();
+    long passedBytes = passed.stream().mapToLong(it -> it.weight).sum();
+    for (SpooledBlock block : passed) {
+      if (passedBytes > memoryBytes / PASSED_PART || recentBytes > mostBytes) {
+        passedBytes -= block.weight;
+        evict(block, now);
+      }
+    }
+    while (recentBytes > mostBytes) {
+      evict(recent.getFirst(), now);
+    }
+    nextSweepBytes = recentBytes + memoryBytes / FILE_PART;
+  }
+
+  private static Level demandOf(SpooledBlock block, Demand demand) {
+    return demand.of(block.exposureId, block.objectId);
+  }
+
+  private synchronized void evict(SpooledBlock block, Demand now) {
+    recent.remove(block);
     recentBytes -= block.weight;
-    if (!block.isInFile()
-        && waitingBytes + block.weight <= memoryBytes / WAITING_PART
-        && (block.isWanted || (block.wasAwaited && isAwaitedFromBehind(block.exposureId)))) {
+    if (block.isInFile() || !(block.isWanted || demandOf(block, now).isAtLeast(Level.PERHAPS))) {
+      block.leaveMemory();
+    } else if (waitingBytes + block.weight <= memoryBytes / WAITING_PART) {
       waiting.add(block);
       waitingBytes += block.weight;
     } else {
       block.leaveMemory();
+      files.noteRefusal();
     }
-  }
-
-  boolean isAwaitedFromBehind(long exposureId) {
-    return demand.applyAsDouble(exposureId - 1) >= 1;
   }
 
   private synchronized List<SpooledBlock> takeWaiting() {
@@ -127,15 +145,20 @@ final class BlockSpool {
   private void writeWaiting() {
     List<SpooledBlock> all = takeWaiting();
     List<SlabRanges> rows = all.stream().flatMap(it -> Arrays.stream(it.rows())).toList();
-    long lastId = all.stream().mapToLong(it -> it.exposureId).max().orElse(0);
     try {
       files.write(
           rows,
           () -> filedRows.get() * SpooledBlock.FILED_ROW_BYTES > heapBytes,
-          () -> demand.applyAsDouble(lastId) >= 1,
+          () -> {
+            Demand now = demand.get();
+            return all.stream().map(it -> demandOf(it, now)).max(naturalOrder()).orElse(Level.NONE);
+          },
           written -> noteFiled(all, written));
     } finally {
       rows.forEach(SlabRanges::release);
+      if (!all.stream().allMatch(SpooledBlock::isInFile)) {
+        files.noteRefusal();
+      }
       synchronized (this) {
         free(all);
         isWriting = false;
@@ -171,6 +194,7 @@ final class BlockSpool {
     recent.forEach(SpooledBlock::leaveMemory);
     recent.clear();
     recentBytes = 0;
+    nextSweepBytes = 0;
     free(takeWaiting());
   }
 }

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongToDoubleFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.LightAlert;
@@ -46,10 +46,8 @@ public final class HistorySpool implements AutoCloseable {
    * Makes an empty one.
    *
    * @param memoryBytes for histories and blocks, outside the heap
-   * @param demand gives how many readings of an exposure those want who are in it or about to come
    */
-  public HistorySpool(
-      SpoolFiles files, long memoryBytes, long heapBytes, LongToDoubleFunction demand) {
+  public HistorySpool(SpoolFiles files, long memoryBytes, long heapBytes, Supplier<Demand> demand) {
     this.files = files;
     this.memoryBytes = memoryBytes;
     index = new SpoolIndex(writer, memoryBytes, heapBytes, this::blockBytes);
@@ -89,11 +87,6 @@ public final class HistorySpool implements AutoCloseable {
     Heads some = all.select(IntStream.iterate(0, it -> it < all.size(), it -> it + step).toArray());
     long count = IntStream.range(0, some.size()).filter(it -> isStaredAt(some.alert(it))).count();
     return 4 * count > some.size();
-  }
-
-  /** Whether readers who are still in earlier exposures will want as much as all of this one. */
-  public boolean isAwaitedFromBehind(long exposureId) {
-    return blocks.isAwaitedFromBehind(exposureId);
   }
 
   private static boolean isStaredAt(LightAlert head) {
@@ -284,7 +277,7 @@ public final class HistorySpool implements AutoCloseable {
       files.write(
           all.stream().map(Filing::bytes).toList(),
           index::isOverFiled,
-          () -> false,
+          () -> Demand.Level.NONE,
           written -> index.noteFiled(all, written));
     } finally {
       index.free(all);

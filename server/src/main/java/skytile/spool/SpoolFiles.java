@@ -13,10 +13,12 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.buffer.SlabRanges;
+import skytile.spool.Demand.Level;
 import skytile.wire.Checksum;
 import skytile.world.Disk;
 import skytile.world.Scheduler;
@@ -24,8 +26,8 @@ import skytile.world.Scheduler;
 /**
  * The spool's files. Each is pieces end to end, and only the process that wrote it knows where they
  * lie. It is written once, never synced, and stays open. When the disk or the heap is short the
- * oldest gives way to a new one, unless readers are on their way to it. All go once nobody has used
- * any for a while. Any thread may use it.
+ * oldest gives way to a new one, unless readers are on their way to it. Those who have stopped give
+ * way to those who read. All go once nobody has used any for a while. Any thread may use it.
  */
 public final class SpoolFiles {
   private static final Logger LOG = LoggerFactory.getLogger(SpoolFiles.class);
@@ -87,7 +89,7 @@ public final class SpoolFiles {
   record Written(File file, int[] starts, int[] checksums) {}
 
   private record Kept(
-      File file, BooleanSupplier isHeapShort, BooleanSupplier isAwaited, Runnable forget) {}
+      File file, BooleanSupplier isHeapShort, Supplier<Level> demand, Runnable forget) {}
 
   private final Disk disk;
   private final LongSupplier spareBytes;
@@ -100,6 +102,7 @@ public final class SpoolFiles {
   private long number;
   private volatile long bytes;
   private volatile long usedNanos;
+  private volatile long refusedNanos;
   private boolean willTrim;
 
   /**
@@ -113,6 +116,7 @@ public final class SpoolFiles {
     this.spareBytes = spareBytes;
     this.loop = loop;
     this.upkeep = upkeep;
+    refusedNanos = loop.nanoTime() - TRIM_PERIOD.toNanos();
     try {
       disk.list().stream().filter(it -> it.startsWith(PREFIX)).forEach(this::delete);
     } catch (UncheckedIOException e) {
@@ -122,6 +126,15 @@ public final class SpoolFiles {
 
   public long bytes() {
     return bytes;
+  }
+
+  /** Whether blocks that were meant for a file have just gone without one. */
+  public boolean hasJustRefused() {
+    return !loop.hasPassed(TRIM_PERIOD, refusedNanos);
+  }
+
+  void noteRefusal() {
+    refusedNanos = loop.nanoTime();
   }
 
   void inBackground(Runnable writing) {
@@ -146,7 +159,7 @@ public final class SpoolFiles {
   synchronized void write(
       List<SlabRanges> pieces,
       BooleanSupplier isHeapShort,
-      BooleanSupplier isAwaited,
+      Supplier<Level> demand,
       Function<Written, Runnable> note) {
     int[] starts = new int[pieces.size() + 1];
     for (int at = 0; at < pieces.size(); at++) {
@@ -154,7 +167,7 @@ public final class SpoolFiles {
     }
     String name = PREFIX + ++number;
     long mostBytes = allowedBytes() - starts[pieces.size()];
-    makeRoom(mostBytes);
+    makeRoom(mostBytes, demand.get() == Level.SOON ? Level.SOON : Level.PERHAPS);
     try {
       if (!pieces.isEmpty()
           && bytes <= mostBytes
@@ -170,8 +183,7 @@ public final class SpoolFiles {
         bytes = Math.addExact(bytes, input.size());
         usedNanos = loop.nanoTime();
         kept.add(
-            new Kept(
-                file, isHeapShort, isAwaited, note.apply(new Written(file, starts, checksums))));
+            new Kept(file, isHeapShort, demand, note.apply(new Written(file, starts, checksums))));
       }
     } catch (UncheckedIOException e) {
       LOG.debug("the spool goes on without {}", name, e);
@@ -202,7 +214,7 @@ public final class SpoolFiles {
   private synchronized void trim() {
     long mostBytes = loop.hasPassed(IDLE, usedNanos) ? 0 : allowedBytes();
     kept.stream().filter(it -> it.file.isLost).toList().forEach(this::delete);
-    makeRoom(mostBytes);
+    makeRoom(mostBytes, Level.PERHAPS);
     while (bytes > Math.max(0, mostBytes)) {
       delete(kept.getLast());
     }
@@ -212,10 +224,11 @@ public final class SpoolFiles {
     }
   }
 
-  private void makeRoom(long mostBytes) {
+  /** Deletes the oldest, up to the first that is wanted so much. */
+  private void makeRoom(long mostBytes, Level toStay) {
     for (Kept oldest : List.copyOf(kept)) {
       if (bytes > mostBytes || oldest.isHeapShort.getAsBoolean()) {
-        if (oldest.isAwaited.getAsBoolean()) {
+        if (oldest.demand.get().isAtLeast(toStay)) {
           return;
         }
         delete(oldest);

@@ -35,12 +35,10 @@ public final class SpooledBlock {
   private record InFile(SpoolFiles.File file, int[] starts, int[] checksums) {}
 
   final long exposureId;
+  final long objectId;
   final boolean isWanted;
   final long weight;
   final int size;
-
-  /** Whether readers were behind it when it was built. Its spool guards it. */
-  boolean wasAwaited;
 
   private final NavigableMap<Integer, LongHistory> leftOut;
   private @Nullable AlertBytes inMemory;
@@ -51,9 +49,11 @@ public final class SpooledBlock {
    * Takes over the alerts.
    *
    * @param exposureId that of the last
+   * @param objectId that of the last
    * @param isWanted whether it goes to a file even if no stream is on its way to it
    */
-  public SpooledBlock(BuiltAlerts alerts, long exposureId, boolean isWanted) {
+  public SpooledBlock(BuiltAlerts alerts, long exposureId, long objectId, boolean isWanted) {
+    this.objectId = objectId;
     this.exposureId = exposureId;
     this.isWanted = isWanted;
     weight = alerts.weight();

@@ -27,6 +27,7 @@ import skytile.exposure.Withdrawals;
 import skytile.exposure.Withdrawals.Withdrawal;
 import skytile.heads.HeadPage;
 import skytile.spool.Claim;
+import skytile.spool.Demand;
 import skytile.spool.HistorySpool;
 import skytile.spool.SpoolFiles;
 import skytile.world.Invariants;
@@ -278,7 +279,7 @@ class HistorySpoolTest {
 
   private HistorySpool spool(long memoryBytes, long heapBytes) {
     files = new SpoolFiles(disk, () -> spareBytes, clock, Runnable::run);
-    return new HistorySpool(files, memoryBytes, heapBytes, _ -> 0);
+    return new HistorySpool(files, memoryBytes, heapBytes, () -> (_, _) -> Demand.Level.NONE);
   }
 
   /** Does as a stream server does, and gives how many histories the spool had. */

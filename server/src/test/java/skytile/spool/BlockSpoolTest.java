@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +30,7 @@ class BlockSpoolTest {
   private final Random random = new Random(1);
   private long spareBytes = 1 << 30;
   private long rearmost = Long.MAX_VALUE;
+  private long stoppedAt = Long.MAX_VALUE;
   private SpoolFiles files;
 
   private record Given(SpooledBlock block, List<byte[]> rows, Set<Integer> leftOut) {}
@@ -72,10 +74,11 @@ class BlockSpoolTest {
     HistorySpool spool = spool(MEMORY_BYTES, 1 << 20);
     List<Given> passed = addMany(spool, 1, false);
     rearmost = 2;
-    List<Given> inUse = addMany(spool, 2, false);
+    Given ahead = add(spool, 2, 50, 1500, false);
+    passed = Stream.concat(passed.stream(), addMany(spool, 1, false).stream()).toList();
     assertThat(disk.list()).isEmpty();
-    assertThat(passed).noneMatch(it -> read(it, 1));
-    assertThat(read(inUse.getLast(), 1)).isTrue();
+    assertThat(passed.subList(0, 110)).noneMatch(it -> read(it, 1));
+    assertThat(read(ahead, 1)).as("what is still wanted outlasts what was used since").isTrue();
 
     List<Given> awaited = addMany(spool, 3, false);
     rearmost = Long.MAX_VALUE;
@@ -129,9 +132,34 @@ class BlockSpoolTest {
     assertThat(disk.usedBytes()).isLessThan(2 * MEMORY_BYTES);
   }
 
+  @Test
+  void whatOnlyAStoppedReaderAwaitsGivesWayToOneWhoReads() {
+    spareBytes = 4 * MEMORY_BYTES;
+    HistorySpool spool = spool(MEMORY_BYTES, 1 << 20);
+    stoppedAt = 1;
+    List<Given> first = addMany(spool, 2, false);
+    addMany(spool, 3, false);
+    assertThat(first.subList(0, 20)).allMatch(it -> read(it, 1));
+    assertThat(files.hasJustRefused()).isTrue();
+
+    rearmost = 4;
+    List<Given> later = addMany(spool, 4, false);
+
+    assertThat(later.subList(0, 20)).allMatch(it -> read(it, 1));
+    assertThat(first).allMatch(it -> it.block.isGone());
+  }
+
   private HistorySpool spool(long memoryBytes, long heapBytes) {
     files = new SpoolFiles(disk, () -> spareBytes, clock, Runnable::run);
-    return new HistorySpool(files, memoryBytes, heapBytes, id -> id >= rearmost ? 1 : 0);
+    return new HistorySpool(
+        files,
+        memoryBytes,
+        heapBytes,
+        () ->
+            (id, _) ->
+                id >= rearmost
+                    ? Demand.Level.SOON
+                    : id >= stoppedAt ? Demand.Level.PERHAPS : Demand.Level.NONE);
   }
 
   /** Several times the memory. */
@@ -153,7 +181,7 @@ class BlockSpoolTest {
         leftOut.put(row, new LongHistory(row, 0, 0, 0, List.of(), 0, 0));
       }
     }
-    var block = new SpooledBlock(new BuiltAlerts(out.build(), leftOut), exposureId, isWanted);
+    var block = new SpooledBlock(new BuiltAlerts(out.build(), leftOut), exposureId, 0, isWanted);
     spool.add(block);
     return new Given(block, rows, leftOut.keySet());
   }

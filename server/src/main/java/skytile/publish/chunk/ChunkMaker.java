@@ -10,9 +10,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -40,6 +40,8 @@ public final class ChunkMaker {
   /** Histories of this mean length cost as much to keep as to read again with their neighbours. */
   private static final int SHORT_BYTES = 4 << 10;
 
+  private static final int DENSE_PART = 4;
+
   /** A call searches every run of each shard that it touches, so a crowd's blocks share calls. */
   private static final int MOST_BLOCKS_A_CALL = 6;
 
@@ -53,7 +55,8 @@ public final class ChunkMaker {
   private final TileOwners owners;
   private final Sheets sheets;
   private final HistorySpool spool;
-  private final BooleanSupplier hasLiveFilters;
+  private final LongPredicate isAwaitedFromBehind;
+  private final LongPredicate isOverdue;
   private final Executor helpers;
   private final Function<Sheet.Key, @Nullable KnownSheet> stored;
   private final SheetBlocks blocks;
@@ -63,6 +66,8 @@ public final class ChunkMaker {
    * Makes one.
    *
    * @param taken gives the rows whose histories live streams will take
+   * @param isAwaitedFromBehind whether readers in earlier exposures will want all of an exposure
+   * @param isOverdue whether the exposure after one has waited for some seconds
    */
   public ChunkMaker(
       World world,
@@ -70,13 +75,15 @@ public final class ChunkMaker {
       Sheets sheets,
       Function<Sheet.Key, @Nullable KnownSheet> stored,
       Function<KnownSheet, IntPredicate> taken,
-      BooleanSupplier hasLiveFilters,
+      LongPredicate isAwaitedFromBehind,
+      LongPredicate isOverdue,
       HistorySpool spool,
       StreamLimits limits) {
     this.owners = owners;
     this.sheets = sheets;
     this.spool = spool;
-    this.hasLiveFilters = hasLiveFilters;
+    this.isAwaitedFromBehind = isAwaitedFromBehind;
+    this.isOverdue = isOverdue;
     helpers = world.senders().forMany();
     this.stored = stored;
     blocks = new SheetBlocks(taken);
@@ -115,6 +122,21 @@ public final class ChunkMaker {
             });
   }
 
+  /**
+   * Whether the rows that a stream takes of a sheet are built along with others', which must then
+   * be kept until those come. The histories of a stare are kept by object, whoever comes when.
+   */
+  public static boolean isBuiltTogether(KnownSheet sheet, int rows) {
+    return !(sheet.isStare() && sheet.meanCurveBytes() > LONG_BYTES)
+        && SheetBlocks.foreseenCost(sheet, Math.max(rows, sheet.passed().cardinality()))
+            >= sheet.keys().size();
+  }
+
+  /** Whether so many rows of a stretch cost little more to read than as many neighbours. */
+  public static boolean areDense(int rows, int stretchRows) {
+    return stretchRows <= (long) DENSE_PART * rows;
+  }
+
   /** Whether some of a sheet's alerts were written for late readers. */
   public boolean hasFiled(Sheet.Key sheet) {
     return blocks.hasFiled(sheet);
@@ -135,7 +157,7 @@ public final class ChunkMaker {
       purchases = new Limiter("chunks for the spool", Math.max(MOST_BLOCKS_A_CALL, blocksAtOnce));
       isLive = timeliness.isLive();
       this.pool = pool;
-      histories = new SpooledAlerts(owners, spool, timeliness, pool);
+      histories = new SpooledAlerts(owners, spool, timeliness, isOverdue, pool);
       builtBytes = Sheets.builtBytes(isLive);
     }
 
@@ -171,7 +193,7 @@ public final class ChunkMaker {
     private boolean needsNoBlocks(KnownSheet known, long exposureId, Timeliness timeliness) {
       return known.meanCurveBytes() > LONG_BYTES
           && (known.isStare()
-              || (timeliness == Timeliness.ON_TIME && !spool.isAwaitedFromBehind(exposureId)));
+              || (timeliness == Timeliness.ON_TIME && !isAwaitedFromBehind.test(exposureId)));
     }
 
     private CompletableFuture<ChunkPart> read(Share share) {
@@ -196,9 +218,10 @@ public final class ChunkMaker {
     private void buy(List<Share> shares, Sheet.Key sheet, KnownSheet known) {
       List<Purchase> all = shares.stream().map(Share::of).toList();
       int[] rows = all.stream().flatMapToInt(Purchase::rows).toArray();
+      int stretchRows = all.stream().mapToInt(it -> it.end() - it.first()).sum();
       Supplier<CompletableFuture<Void>> job =
           () ->
-              join(sheet, rows, known.keys().select(rows), true)
+              join(sheet, rows, known.keys().select(rows), true, stretchRows)
                   .thenAccept(built -> keep(all, built, known.keys()));
       Futures.listen(
           all.size() == 1 && isJustTheBlock(shares.getFirst())
@@ -208,14 +231,19 @@ public final class ChunkMaker {
           why -> all.forEach(it -> it.block().completeExceptionally(why)));
     }
 
-    /** Each block gets memory of its own, so that it can leave alone. */
+    /** A slab that two blocks share counts for both, so that either can leave alone. */
     private void keep(List<Purchase> all, BuiltAlerts built, AlertKeys keys) {
-      int from = 0;
+      int to = 0;
       for (Purchase one : all) {
-        int[] places = IntStream.range(from, from + (int) one.rows().count()).toArray();
-        from += places.length;
-        BuiltAlerts own = all.size() == 1 ? built : built.copy(places);
-        var block = new SpooledBlock(own, keys.exposureId(one.end() - 1), one.isWanted());
+        int from = to;
+        to += (int) one.rows().count();
+        BuiltAlerts own = all.size() == 1 ? built : built.share(from, to);
+        var block =
+            new SpooledBlock(
+                own,
+                keys.exposureId(one.end() - 1),
+                keys.objectIds()[one.end() - 1],
+                one.isWanted());
         one.block().complete(block);
         spool.add(block);
       }
@@ -226,26 +254,27 @@ public final class ChunkMaker {
 
     private CompletableFuture<BuiltAlerts> join(
         Sheet.Key sheet, int[] rows, AlertKeys keys, boolean sharesSheet) {
-      boolean areNeighbours =
-          rows.length > FEW_ROWS && rows[rows.length - 1] - rows[0] < rows.length;
-      Supplier<CompletableFuture<BuiltAlerts>> fromHeads =
-          () ->
-              heads(sheet, rows, keys, sharesSheet)
-                  .thenCompose(
-                      it -> histories.whole(it, !areNeighbours || isWorthKeeping(sheet, keys)));
-      // Filters may have brought some of the histories into the spool already.
-      return isLive && areNeighbours && !hasLiveFilters.getAsBoolean()
-          ? owners.wholeIfWalked(keys, sheet.span().recipe(), fromHeads)
-          : fromHeads.get();
+      return join(sheet, rows, keys, sharesSheet, rows[rows.length - 1] - rows[0] + 1);
+    }
+
+    /** The rows lie in stretches of the sheet that have so many. */
+    private CompletableFuture<BuiltAlerts> join(
+        Sheet.Key sheet, int[] rows, AlertKeys keys, boolean sharesSheet, int stretchRows) {
+      boolean areNeighbours = rows.length > FEW_ROWS && areDense(rows.length, stretchRows);
+      return heads(sheet, rows, keys, sharesSheet)
+          .thenCompose(
+              heads ->
+                  areNeighbours && keys.allCurveBytes() <= (long) SHORT_BYTES * keys.size()
+                      ? histories.fromReplicas(heads)
+                      : histories.whole(heads, !areNeighbours || isWorthKeeping(sheet, keys)));
     }
 
     /** Of neighbours' histories, whose block serves all who come for the same alerts. */
     private boolean isWorthKeeping(Sheet.Key sheet, AlertKeys keys) {
-      long meanBytes = keys.allCurveBytes() / keys.size();
       KnownSheet known = stored.apply(sheet);
-      return meanBytes > LONG_BYTES
-          || (meanBytes > SHORT_BYTES
-              && (spool.hasRoomToSpare() || (known != null && known.isStare())));
+      return keys.allCurveBytes() / keys.size() > LONG_BYTES
+          || spool.hasRoomToSpare()
+          || (known != null && known.isStare());
     }
 
     /**

@@ -30,6 +30,9 @@ final class SheetBlocks {
   /** A reading counts for so many of those that will soon do the same. */
   private static final int MOST_FORESEEN = 16;
 
+  /** A row that one filter passes is likely to interest others too. */
+  private static final int FILTERS_A_ROW = 4;
+
   /** About as many as the spool's files can hold. */
   private static final int REMEMBERED_BLOCKS = 8192;
 
@@ -141,6 +144,15 @@ final class SheetBlocks {
     return shares;
   }
 
+  /** What filters will spend, in rows of a block, if each reads its own of so many rows. */
+  static long foreseenCost(KnownSheet known, int passedRows) {
+    return (long) FILTERS_A_ROW * costOfLoneRow(known) * passedRows;
+  }
+
+  private static int costOfLoneRow(KnownSheet known) {
+    return Math.clamp(1 + SEARCH_BYTES / (1 + known.meanCurveBytes()), 1, SCATTERED_COST);
+  }
+
   boolean hasFiled(Sheet.Key sheet) {
     return accountsOf(sheet, null).stream()
         .map(it -> it.usable(Timeliness.BEHIND))
@@ -196,13 +208,20 @@ final class SheetBlocks {
         return null;
       }
       int size = end - first;
-      int each = Math.clamp(1 + SEARCH_BYTES / (1 + known.meanCurveBytes()), 1, SCATTERED_COST);
+      int each = costOfLoneRow(known);
       int stretch = lacking[lacking.length - 1] - lacking[0] + each;
       long cost = Math.min(size, Math.min(stretch, each * lacking.length));
+      spent += cost * Math.min(crowd, MOST_FORESEEN);
       // Before the block is first built, all the filters that the sift has found are still to come.
-      int coming = timeliness.isLive() && last == null ? known.passingFilters() : 1;
-      spent += cost * Math.min(Math.max(crowd, coming), MOST_FORESEEN);
-      if (spent <= size && lacking.length < size) {
+      boolean isForeseen =
+          timeliness.isLive()
+              && last == null
+              && known.passingFilters() > 1
+              && foreseenCost(known, known.passed().get(first, end).cardinality()) >= size;
+      // Their histories would not be kept by object, for the whole streams to find.
+      boolean isBulk =
+          timeliness == Timeliness.ON_TIME && old == null && ChunkMaker.areDense(rows.length, size);
+      if (spent <= size && lacking.length < size && !isForeseen && !isBulk) {
         return null;
       }
       boolean isLate = timeliness != Timeliness.ON_TIME;

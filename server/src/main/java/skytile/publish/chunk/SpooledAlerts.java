@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import skytile.owner.BuiltAlerts;
 import skytile.owner.Heads;
 import skytile.owner.TileOwners;
@@ -18,7 +19,12 @@ import skytile.world.Futures;
  *
  * @param pool may wait for the disk
  */
-record SpooledAlerts(TileOwners owners, HistorySpool spool, Timeliness timeliness, Executor pool) {
+record SpooledAlerts(
+    TileOwners owners,
+    HistorySpool spool,
+    Timeliness timeliness,
+    LongPredicate isOverdue,
+    Executor pool) {
   /**
    * The whole alerts of some heads. They are ready at once if the spool has them in memory.
    *
@@ -58,8 +64,13 @@ record SpooledAlerts(TileOwners owners, HistorySpool spool, Timeliness timelines
                 .thenComposeAsync(_ -> fromSpool(heads.select(rest), this::fromStore), pool));
   }
 
-  private CompletableFuture<BuiltAlerts> fromReplicas(Heads heads) {
-    return owners.whole(heads, timeliness.isLive(), timeliness != Timeliness.ON_TIME);
+  /** The same without a look at the spool. */
+  CompletableFuture<BuiltAlerts> fromReplicas(Heads heads) {
+    return owners.whole(
+        heads,
+        timeliness.isLive(),
+        timeliness != Timeliness.ON_TIME
+            || (heads.size() > 0 && isOverdue.test(heads.keys().exposureId(0))));
   }
 
   private CompletableFuture<BuiltAlerts> fromStore(Heads heads) {

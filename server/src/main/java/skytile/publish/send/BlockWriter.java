@@ -3,6 +3,7 @@ package skytile.publish.send;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -51,6 +52,7 @@ final class BlockWriter implements Subscriber {
   private final Framing framing;
   private final Optional<Matching> toMatch;
   private final boolean isTagged;
+  private final boolean isPlain;
   private final int mostAlerts;
   private final Executor executor;
   private final Outbox outbox;
@@ -91,6 +93,7 @@ final class BlockWriter implements Subscriber {
     schema = stream.start().schema();
     StreamFormat format = formats.apply(schema);
     isTagged = format.isTagged();
+    isPlain = !format.isRendered() && !format.hasMatches();
     toMatch =
         Optional.of(stream.selection().filter())
             .filter(_ -> format.hasMatches())
@@ -136,6 +139,12 @@ final class BlockWriter implements Subscriber {
   @Override
   public CompletableFuture<?> room() {
     return outbox.room();
+  }
+
+  /** Rendering is a wait that the reader has chosen, but a busy socket's thread is not. */
+  @Override
+  public OptionalLong readerNanos() {
+    return isPlain ? OptionalLong.of(outbox.readerNanos()) : OptionalLong.empty();
   }
 
   @Override

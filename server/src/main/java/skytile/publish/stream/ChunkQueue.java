@@ -206,12 +206,14 @@ final class ChunkQueue {
    * Orders the alerts of some rows, from an index on: at least one, and up to about so many bytes.
    * If nobody is waiting, the caller's thread begins the chunk, which may then be ready at once.
    *
+   * @param limit the index before which alerts may be built
    * @param wake is run, on any thread, when a chunk that had to wait is begun, and when one that
    *     was not ready has come or has failed
    */
   Order order(
       TakenRows taken,
       int from,
+      int limit,
       boolean history,
       long mostBytes,
       ReadQueue.Position place,
@@ -230,13 +232,13 @@ final class ChunkQueue {
         return order;
       }
       // A slow reader would seldom finish a whole chunk before it had to let go of it.
-      if (mostBytes >= chunkBytes) {
+      if (mostBytes >= chunkBytes && from + count <= limit) {
         return place(newChunk(key, sheet, rows, history), from - first, count, place, wake);
       }
     }
     int to = from;
-    int limit = Math.min(taken.count(), from + MOST_OWN_ROWS);
-    for (long bytes = 0; to < limit && (to == from || bytes < Math.min(mostBytes, chunkBytes)); ) {
+    int most = Math.min(limit, from + MOST_OWN_ROWS);
+    for (long bytes = 0; to < most && (to == from || bytes < Math.min(mostBytes, chunkBytes)); ) {
       bytes += sheet.cost(taken.rows()[to++], history);
     }
     int[] rows = Arrays.copyOfRange(taken.rows(), from, to);

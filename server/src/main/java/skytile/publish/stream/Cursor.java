@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.commons.lang3.ObjectUtils;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.Ids;
 import skytile.owner.AlertKeys;
@@ -45,10 +46,15 @@ final class Cursor {
    *
    * @param order null if it has no alert, and for a {@link KeySubscriber}
    * @param keys only for such a subscriber
+   * @param start it has no alert before this
    * @param end where the stream is once it has sent them
    */
   private record Parcel(
-      ListedSpan listed, ChunkQueue.@Nullable Order order, AlertKeys keys, StreamPoint end) {
+      ListedSpan listed,
+      ChunkQueue.@Nullable Order order,
+      AlertKeys keys,
+      StreamPoint start,
+      StreamPoint end) {
     int size() {
       return order == null ? keys.size() : order.count();
     }
@@ -60,6 +66,7 @@ final class Cursor {
   private final Subscriber subscriber;
   private final SerialSteps steps;
   private final RowFinder finder;
+  private final Progress progress;
   private final Completions completions;
   private final boolean isFiltered;
   private final Deque<Parcel> parcels = new ArrayDeque<>();
@@ -72,6 +79,9 @@ final class Cursor {
 
   /** All before this is in the parcels. */
   private StreamPoint ordered;
+
+  /** The next row that it takes, while that lies beyond the {@link Rear}'s horizon. */
+  private @Nullable StreamPoint heldAt;
 
   private Sequel sequel;
 
@@ -108,9 +118,18 @@ final class Cursor {
     completions = new Completions(subscriber, range, !isFiltered);
     boolean takesBytes = !(subscriber instanceof KeySubscriber);
     finder = new RowFinder(streams, stream, takesBytes, this::wake, steps::cut);
+    progress = new Progress(stream, subscriber, finder);
+  }
+
+  Progress progress() {
+    return progress;
   }
 
   void begin() {
+    if (!(subscriber instanceof KeySubscriber) && stream.selection().history()) {
+      streams.rear().enter(progress);
+      stream.whenStopped(() -> streams.rear().leave(progress));
+    }
     stream.whenStopped(
         () ->
             steps.runLast(
@@ -131,6 +150,7 @@ final class Cursor {
           position = to;
           hasEnded = false;
           awaited = null;
+          progress.withoutRoom.stop();
           startAgain();
           stream.completeBefore(to.exposureId());
           step();
@@ -157,10 +177,14 @@ final class Cursor {
   /** Has it look again whether it can go on. Any thread may call it. */
   private void wake() {
     if (!isAwake.getAndSet(true)) {
+      progress.stepping.start();
       steps.run(
           () -> {
             isAwake.set(false);
             step();
+            if (!isAwake.get()) {
+              progress.stepping.stop();
+            }
           });
     }
   }
@@ -174,9 +198,24 @@ final class Cursor {
     while (!hasEnded && goOn()) {
       if (!hasTime()) {
         wake();
+        break;
+      }
+    }
+    showProgress();
+  }
+
+  /**
+   * A chunk of a whole stream holds its own block once it is begun. A filter's has many built, and
+   * so counts until it is sent.
+   */
+  private void showProgress() {
+    for (Parcel parcel : parcels) {
+      if (parcel.order != null && (isFiltered || !parcel.order.isBegun())) {
+        progress.note(ObjectUtils.max(position, parcel.start), true, false);
         return;
       }
     }
+    progress.note(heldAt == null ? ordered : heldAt, false, sequel != Sequel.MORE);
   }
 
   private boolean hasTime() {
@@ -208,14 +247,21 @@ final class Cursor {
     return lastOrder.isBegun() && orderedBytes < Math.min(windowBytes, lastOrder.aheadBytes());
   }
 
-  /** False if the next rows are not known yet. */
+  /** False if the next rows are not known yet, or may not be built yet. */
   private boolean orderNext() {
     TakenRows taken = finder.at(ordered);
     if (taken == null) {
       return false;
     }
     int from = taken.indexAt(ordered);
-    Parcel parcel = parcelOf(taken, from);
+    progress.noteTaken(taken);
+    int limit = limitOf(taken, from);
+    heldAt = from < taken.count() && limit == from ? taken.pointAt(from) : null;
+    if (heldAt != null) {
+      finder.keep(taken);
+      return false;
+    }
+    Parcel parcel = parcelOf(taken, from, limit);
     if (from + parcel.size() < taken.count()) {
       finder.keep(taken);
     }
@@ -233,21 +279,38 @@ final class Cursor {
     return true;
   }
 
-  private Parcel parcelOf(TakenRows taken, int from) {
+  /** The index before which it may have its rows built now. */
+  private int limitOf(TakenRows taken, int from) {
+    if (from == taken.count() || subscriber instanceof KeySubscriber) {
+      return taken.count();
+    }
+    SheetHits sheet = Objects.requireNonNull(taken.sheet());
+    if (!streams.buildsForOthers(stream, sheet, taken.count())) {
+      return taken.count();
+    }
+    heldAt = taken.pointAt(from);
+    showProgress();
+    int endRow = streams.rear().limit(sheet, taken.rows()[from], progress);
+    return Bisection.first(taken.count(), index -> taken.rows()[index] >= endRow);
+  }
+
+  private Parcel parcelOf(TakenRows taken, int from, int limit) {
+    StreamPoint start = taken.pointAt(from);
     if (from == taken.count()) {
-      return new Parcel(taken.listed(), null, AlertKeys.NONE, taken.end());
+      return new Parcel(taken.listed(), null, AlertKeys.NONE, start, taken.end());
     }
     if (subscriber instanceof KeySubscriber) {
       AlertKeys all = Objects.requireNonNull(taken.sheet()).keys();
       AlertKeys keys = all.select(Arrays.copyOfRange(taken.rows(), from, taken.count()));
-      return new Parcel(taken.listed(), null, keys, taken.end());
+      return new Parcel(taken.listed(), null, keys, start, taken.end());
     }
     ChunkQueue.Order order =
         streams
-            .chunks(stream.isLive(), taken.listed().lastId())
+            .chunks(stream.timeliness())
             .order(
                 taken,
                 from,
+                limit,
                 stream.selection().history(),
                 windowBytes,
                 stream.placeAt(ordered),
@@ -255,7 +318,8 @@ final class Cursor {
     stream.noteBulk(taken.cuts().length > 0);
     lastOrder = order;
     orderedBytes += order.cost();
-    return new Parcel(taken.listed(), order, AlertKeys.NONE, taken.pointAt(from + order.count()));
+    return new Parcel(
+        taken.listed(), order, AlertKeys.NONE, start, taken.pointAt(from + order.count()));
   }
 
   private Sequel sequelOf(Parcel parcel) {
@@ -405,9 +469,11 @@ final class Cursor {
       letGo();
     }
     long sinceNanos = stream.nanoTime();
+    progress.withoutRoom.start();
     await(
         subscriber.room(),
         () -> {
+          progress.withoutRoom.stop();
           if (stream.nanoTime() - sinceNanos >= OpenStream.SLOW_NANOS) {
             shrinkWindow();
           }
@@ -440,6 +506,7 @@ final class Cursor {
     finder.returnTo(parcels.isEmpty() ? null : parcels.element().listed);
     releaseParcels();
     ordered = position;
+    heldAt = null;
     sequel = Sequel.MORE;
     shrinkWindow();
   }

@@ -6,6 +6,7 @@ import skytile.cluster.Requester;
 import skytile.exposure.ExposureRecord;
 import skytile.filter.FilterIndex;
 import skytile.owner.ListScope;
+import skytile.publish.range.StreamPoint;
 import skytile.publish.sheet.Sheets;
 import skytile.sky.Cone;
 
@@ -39,6 +40,9 @@ interface Interest {
 
   /** Whether it can do without the sheet itself. */
   boolean isServedBy(SheetHits hits);
+
+  /** Notes that it has slept through all before this point. */
+  default void sleptThrough(StreamPoint point) {}
 
   /** What the walk waited for has come. */
   void wake();

@@ -17,6 +17,7 @@ import skytile.limit.ReadQueue;
 import skytile.owner.ListScope;
 import skytile.owner.StreamPart;
 import skytile.publish.chunk.LongHistories;
+import skytile.publish.chunk.Timeliness;
 import skytile.publish.range.Selection;
 import skytile.publish.range.StreamPoint;
 import skytile.publish.range.StreamRange;
@@ -33,6 +34,9 @@ public final class OpenStream {
 
   /** With equal turns among thousands of narrow filters, a stream that takes much would be last. */
   private static final int BULK_WEIGHT = 32;
+
+  /** Whole streams can be the {@link Rear}, so they have a share that no filter can use up. */
+  private static final int WHOLE_WEIGHT = 64;
 
   private final Streams streams;
   private final Selection selection;
@@ -122,9 +126,13 @@ public final class OpenStream {
         task ->
             streams
                 .senders(isLive() && !isCostly.getAsBoolean())
-                .shareOf(origin(), isBulk ? BULK_WEIGHT : 1)
+                .shareOf(origin(), weight())
                 .execute(task),
         onFailure);
+  }
+
+  private int weight() {
+    return !isBulk ? 1 : selection.filter().isPresent() ? BULK_WEIGHT : WHOLE_WEIGHT;
   }
 
   /** For tasks that may take long, and may run side by side. */
@@ -218,8 +226,7 @@ public final class OpenStream {
 
   /** How long the oldest exposure that it has not finished has waited, since it was opened. */
   public Duration lag() {
-    long ageNanos = streams.ledger().arrivals().ageOfFirstAfter(completeThrough).toNanos();
-    return Duration.ofNanos(Math.min(ageNanos, nanoTime() - openedNanos));
+    return Duration.ofNanos(Math.min(ageOfNext().toNanos(), nanoTime() - openedNanos));
   }
 
   /** Whether it began far back, and has not caught up. */
@@ -271,7 +278,7 @@ public final class OpenStream {
 
   /** Notes where its cursor is, which tells whether it keeps up. */
   void advanceTo(long exposureId) {
-    lag.reach(exposureId, streams.ledger().lastWatermarks().lastPublished(), nanoTime());
+    lag.reach(exposureId, streams.rear().exposureId(), nanoTime());
     boolean isLive = isLive();
     countAsLive(isLive);
     if (isLive) {
@@ -299,6 +306,27 @@ public final class OpenStream {
 
   public boolean isLive() {
     return lag.isLive(nanoTime());
+  }
+
+  Timeliness timeliness() {
+    return lag.timeliness(nanoTime());
+  }
+
+  /** How long the oldest exposure that it has not finished has waited. */
+  Duration ageOfNext() {
+    return streams.ledger().arrivals().ageOfFirstAfter(completeThrough);
+  }
+
+  /** Whether its subscriber has had no room for some seconds. */
+  boolean isWaitingLong() {
+    Cursor begun = cursor;
+    return begun != null && begun.progress().hasLongHadNoRoom();
+  }
+
+  /** It needs no alert before this. */
+  StreamPoint needsFrom() {
+    Cursor begun = cursor;
+    return begun == null ? start.position() : begun.progress().needsFrom();
   }
 
   long nanoTime() {

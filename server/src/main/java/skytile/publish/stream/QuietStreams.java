@@ -92,6 +92,13 @@ final class QuietStreams {
       passed = stream == null ? passed : span;
     }
 
+    private synchronized void pass(StreamPoint point) {
+      Interest asleep = stream;
+      if (asleep != null) {
+        asleep.sleptThrough(point);
+      }
+    }
+
     private void wake(boolean isForHits) {
       Interest woken;
       synchronized (this) {
@@ -212,6 +219,7 @@ final class QuietStreams {
       }
       sleepers = quiet;
       position = stop.end();
+      quiet.forEach(it -> it.pass(position));
       if (endsSpan) {
         quiet.forEach(it -> it.pass(stop.listed()));
         rouseSoon(quiet);

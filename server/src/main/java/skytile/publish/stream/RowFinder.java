@@ -54,6 +54,8 @@ final class RowFinder implements Interest {
 
   private @Nullable CompletableFuture<?> parts;
 
+  private volatile StreamPoint sleptThrough = StreamPoint.startOf(0);
+
   /**
    * Puts the stream's filter into the node's index, until it is closed.
    *
@@ -137,6 +139,7 @@ final class RowFinder implements Interest {
   /** Prepares for an earlier position, which probably lies in this span. */
   void returnTo(@Nullable ListedSpan listed) {
     stopSleeping();
+    sleptThrough = StreamPoint.startOf(0);
     isWalking = false;
     walk.returnTo(listed);
   }
@@ -213,6 +216,16 @@ final class RowFinder implements Interest {
     return filter == null
         ? hits.isMeasured() || !takesBytes
         : indexed != null ? hits.knows(indexed) : hits.knows(Objects.requireNonNull(costly));
+  }
+
+  /** It has no row between where it fell asleep and this. Any thread may ask. */
+  StreamPoint sleptThrough() {
+    return sleptThrough;
+  }
+
+  @Override
+  public void sleptThrough(StreamPoint point) {
+    sleptThrough = point;
   }
 
   @Override

@@ -26,7 +26,7 @@ final class Scopes {
   private final LedgerClient ledger;
   private final Map<StreamPart, Integer> liveParts = new HashMap<>();
   private final Map<Taker, Integer> liveTakers = new HashMap<>();
-  private int liveFilters;
+  private volatile int liveFilters;
 
   /** That of the survey's first exposure; 0 until it is known. */
   private volatile int firstRecipe;
@@ -89,7 +89,11 @@ final class Scopes {
     };
   }
 
-  synchronized boolean hasLiveFilters() {
+  boolean hasLiveFilters() {
     return liveFilters > 0;
+  }
+
+  int liveFilters() {
+    return liveFilters;
   }
 }

@@ -2,6 +2,7 @@ package skytile.publish.stream;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Objects;
@@ -11,9 +12,12 @@ import org.jspecify.annotations.Nullable;
 import skytile.filter.FilterIndex;
 import skytile.filter.Sifted;
 import skytile.owner.AlertKeys;
+import skytile.owner.BuiltAlerts;
 import skytile.publish.chunk.KnownSheet;
+import skytile.publish.range.StreamPoint;
 import skytile.publish.sheet.Sheet;
 import skytile.spool.HistorySpool;
+import skytile.world.Bisection;
 
 /**
  * All that a reader needs of a sheet to order its alerts: the keys, and the rows that each filter
@@ -39,6 +43,7 @@ final class SheetHits implements KnownSheet {
   private final int[] allRows;
   private final int chunkBytes;
   private final int[] blocks;
+  private final long[] blockWeights;
   private final long meanCurveBytes;
   private final boolean isMeasured;
   private final boolean isStare;
@@ -56,6 +61,15 @@ final class SheetHits implements KnownSheet {
     isMeasured = sheet.hasHeads();
     allRows = IntStream.range(0, keys.size()).toArray();
     blocks = cuts(allRows, true);
+    blockWeights = new long[blocks.length - 1];
+    Arrays.setAll(
+        blockWeights,
+        block ->
+            BuiltAlerts.weightOf(
+                blocks[block + 1] - blocks[block],
+                IntStream.range(blocks[block], blocks[block + 1])
+                    .mapToLong(row -> cost(row, true))
+                    .sum()));
     meanCurveBytes = keys.allCurveBytes() / Math.max(1, keys.size());
     isStare = isMeasured && HistorySpool.areStaredAt(sheet.heads());
   }
@@ -72,6 +86,29 @@ final class SheetHits implements KnownSheet {
   @Override
   public int[] blocks() {
     return blocks;
+  }
+
+  /** The point just past a block's last row. */
+  StreamPoint endOfBlock(int block) {
+    int row = blocks[block + 1] - 1;
+    return StreamPoint.after(keys.objectIds()[row], keys.alertIds()[row]);
+  }
+
+  /** About what a block takes of the spool. */
+  long weightOfBlock(int block) {
+    return blockWeights[block];
+  }
+
+  /** The last row of the blocks from this row's on that weigh at most so much; or this row. */
+  int lastRowWithin(int row, long bytes) {
+    int end = row + 1;
+    long left = bytes;
+    for (int block = Bisection.first(blockWeights.length, it -> blocks[it + 1] > row);
+        block < blockWeights.length && (left -= blockWeights[block]) >= 0;
+        block++) {
+      end = blocks[block + 1];
+    }
+    return end - 1;
   }
 
   @Override

@@ -18,7 +18,7 @@ import skytile.world.Scheduler;
  */
 final class StreamStarts {
   /** A subscriber may take this long to come over from a failed node, and still counts as live. */
-  private static final Duration MOVING = Duration.ofSeconds(20);
+  static final Duration MOVING = Duration.ofSeconds(20);
 
   record Start(StreamRange range, SubscriberLag lag) {}
 
@@ -27,10 +27,12 @@ final class StreamStarts {
   private final LedgerClient ledger;
   private final TileOwners owners;
   private final Sheets sheets;
+  private final Rear rear;
   private final Scheduler loop;
   private final SharedReads<Question, StreamRange> reads;
 
-  StreamStarts(LedgerClient ledger, TileOwners owners, Sheets sheets, Scheduler loop) {
+  StreamStarts(LedgerClient ledger, TileOwners owners, Sheets sheets, Rear rear, Scheduler loop) {
+    this.rear = rear;
     this.ledger = ledger;
     this.owners = owners;
     this.sheets = sheets;
@@ -40,7 +42,10 @@ final class StreamStarts {
 
   /** Whether a stream will probably be live from its start, by what this node has heard. */
   boolean isRecent(Selection.Bounds bounds) {
-    return bounds.earliest().map(id -> id >= firstRecent()).orElse(true);
+    return bounds
+        .earliest()
+        .map(id -> id >= Math.min(firstRecent(), rear.exposureId() + 1))
+        .orElse(true);
   }
 
   /**
@@ -69,7 +74,11 @@ final class StreamStarts {
   }
 
   private SubscriberLag lagOf(StreamRange found) {
-    return new SubscriberLag(found.ahead(), found.lastPublished(), firstRecent(), loop.nanoTime());
+    return new SubscriberLag(
+        found.ahead(),
+        Math.min(found.lastPublished(), rear.exposureId()),
+        firstRecent(),
+        loop.nanoTime());
   }
 
   private long firstRecent() {

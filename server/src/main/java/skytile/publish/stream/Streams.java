@@ -43,10 +43,18 @@ import skytile.world.World;
  * A node's stream server. The tile owners list a span of exposures, which is cut into {@link Sheet
  * sheets}. All filters are run on a sheet together, and their {@link StoredHits hits are stored}.
  * Each stream's {@link Cursor} finds its rows there by its position, and has their bytes from a
- * {@link ChunkQueue}. No stream ever waits for another. Any thread may use it.
+ * {@link ChunkQueue}. None waits for a slow reader, but blocks are built only so far ahead of the
+ * {@link Rear}. Any thread may use it.
  */
 public final class Streams implements AutoCloseable {
-  private static final Duration LATE = Duration.ofSeconds(5);
+  /** Once the next exposure has waited so long, alerts are wanted faster than they come. */
+  private static final Duration OVERDUE = Duration.ofSeconds(5);
+
+  /**
+   * The part of the spool by which streams may be ahead of the rear. Blocks that have just been
+   * passed, and those of late streams, may each take as much again before any of it is pushed out.
+   */
+  private static final int WINDOW_PART = 4;
 
   /**
    * A filter's own chunk is a few rows, and spends its milliseconds waiting for threads. So those
@@ -66,6 +74,7 @@ public final class Streams implements AutoCloseable {
   private final TileOwners owners;
   private final ReaderPositions positions = new ReaderPositions();
   private final HistorySpool spool;
+  private final Rear rear;
   private final StreamSlots slots;
   private final StreamStarts starts;
   private final Scopes scopes;
@@ -98,6 +107,13 @@ public final class Streams implements AutoCloseable {
     owners =
         new TileOwners(
             world, replicas, ledger::map, () -> ledger.lastWatermarks().lastPublished(), waits);
+    rear =
+        new Rear(
+            world.loop(),
+            world.senders().first(),
+            this::lastPublished,
+            files::hasJustRefused,
+            limits.spoolBytes() / WINDOW_PART);
     slots = new StreamSlots(limits);
 
     scopes = new Scopes(ledger);
@@ -119,10 +135,11 @@ public final class Streams implements AutoCloseable {
             sheets,
             hits::findMeasured,
             scopes::takenOf,
-            scopes::hasLiveFilters,
+            positions::isAwaitedFromBehind,
+            id -> ledger.arrivals().ageOfFirstAfter(id).compareTo(OVERDUE) > 0,
             spool,
             limits);
-    starts = new StreamStarts(ledger, owners, sheets, world.loop());
+    starts = new StreamStarts(ledger, owners, sheets, rear, world.loop());
     // Connections hold a quarter of the live lane's memory, and the spool takes what it needs.
     long allBytes = limits.live().alertCacheBytes();
     LongSupplier liveBytes = () -> Math.max(allBytes / 6, allBytes / 4 * 3 - spool.memoryBytes());
@@ -324,14 +341,29 @@ public final class Streams implements AutoCloseable {
     return scopes;
   }
 
-  /** A live stream trails at an exposure once the next has waited for some seconds. */
-  ChunkQueue chunks(boolean isLive, long exposureId) {
-    if (!isLive) {
-      return behind;
-    }
-    return exposureId < lastPublished()
-            && ledger.arrivals().ageOfFirstAfter(exposureId).compareTo(LATE) > 0
-        ? trailing
-        : onTime;
+  Rear rear() {
+    return rear;
+  }
+
+  /**
+   * Whether a stream that takes so many rows of a sheet has more built than its own, or builds what
+   * others will read. A lone narrow filter, and filters that together want little, read just
+   * theirs.
+   */
+  boolean buildsForOthers(OpenStream stream, SheetHits sheet, int rows) {
+    return stream.selection().history()
+        && stream.isLive()
+        && sheet.key().span().isCommon()
+        && sheet.key().span().scope().equals(ListScope.ALL)
+        && (ChunkMaker.areDense(rows, sheet.keys().size()) || scopes.liveFilters() > 1)
+        && ChunkMaker.isBuiltTogether(sheet, rows);
+  }
+
+  ChunkQueue chunks(Timeliness timeliness) {
+    return switch (timeliness) {
+      case ON_TIME -> onTime;
+      case TRAILING -> trailing;
+      case BEHIND -> behind;
+    };
   }
 }

@@ -1,6 +1,7 @@
 package skytile.publish.stream;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import skytile.exposure.DecidedExposure;
 import skytile.publish.chunk.ChunkBytes;
@@ -10,6 +11,14 @@ import skytile.publish.chunk.LongAlert;
 public interface Subscriber {
   /** Is done while the subscriber has room. Until it is, it is offered nothing. */
   CompletableFuture<?> room();
+
+  /**
+   * For how long its reader has kept it waiting, in all. Any thread may ask. If it cannot tell, all
+   * time without room counts as the reader's.
+   */
+  default OptionalLong readerNanos() {
+    return OptionalLong.empty();
+  }
 
   /** Until the next call, all alerts and completions are of exposures in this list. */
   default void expect(List<DecidedExposure> exposures) {}

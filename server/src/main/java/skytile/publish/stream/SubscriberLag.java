@@ -2,15 +2,17 @@ package skytile.publish.stream;
 
 import java.time.Duration;
 import java.util.List;
+import skytile.publish.chunk.Timeliness;
 import skytile.publish.range.StreamRange;
 
 /**
- * Whether a subscriber keeps up, and so belongs in the live lane. It need never reach the newest
- * exposure: when they come fast, all subscribers may trail by a few, and the replays' small budget
- * would only leave them further behind. It is enough to reach what was the newest a while ago. One
- * thread at a time may move it, and any may ask.
+ * How late a subscriber is by its own doing, which decides its lane: the time since the {@link
+ * Rear} was where it is. It need never reach the rear: when exposures come fast, many may trail by
+ * a few, and the replays' small budget would only leave them further behind. It is enough to reach
+ * where the rear was a while ago. One thread at a time may move it, and any may ask.
  */
 final class SubscriberLag {
+  private static final long ON_TIME_FOR_NANOS = Duration.ofSeconds(5).toNanos();
   static final long LIVE_FOR_NANOS = Duration.ofSeconds(60).toNanos();
 
   /** A subscriber that comes over from a failed node may have missed this many exposures. */
@@ -18,12 +20,12 @@ final class SubscriberLag {
 
   private final boolean startsAsReplay;
 
-  /** The newest exposure at {@link #goalNanos}. */
+  /** The rear's exposure at {@link #goalNanos}. */
   private long goal;
 
   private long goalNanos;
 
-  /** The subscriber has reached all that was published at this time. */
+  /** The subscriber has reached where the rear was at this time. */
   private volatile long currentNanos;
 
   /**
@@ -34,9 +36,9 @@ final class SubscriberLag {
    *     StreamRange#REPLAY_EXPOSURES} of them
    * @param firstRecent the first exposure that a subscriber may have missed while it moved here
    */
-  SubscriberLag(List<Long> ahead, long lastPublished, long firstRecent, long nowNanos) {
-    startsAsReplay = countBefore(ahead, lastPublished) > StreamRange.REPLAY_EXPOSURES;
-    goal = startsAsReplay ? lastPublished : Math.min(lastPublished, firstRecent);
+  SubscriberLag(List<Long> ahead, long rear, long firstRecent, long nowNanos) {
+    startsAsReplay = countBefore(ahead, rear) > StreamRange.REPLAY_EXPOSURES;
+    goal = startsAsReplay ? rear : Math.min(rear, firstRecent);
     goalNanos = nowNanos;
     currentNanos = nowNanos - (countBefore(ahead, goal) <= NEARLY_CURRENT ? 0 : LIVE_FOR_NANOS);
   }
@@ -49,15 +51,22 @@ final class SubscriberLag {
     return startsAsReplay;
   }
 
-  void reach(long exposureId, long lastPublished, long nowNanos) {
-    if (exposureId >= Math.min(goal, lastPublished)) {
-      currentNanos = exposureId >= lastPublished ? nowNanos : goalNanos;
-      goal = lastPublished;
+  void reach(long exposureId, long rear, long nowNanos) {
+    if (exposureId >= Math.min(goal, rear)) {
+      currentNanos = exposureId >= rear ? nowNanos : goalNanos;
+      goal = rear;
       goalNanos = nowNanos;
     }
   }
 
   boolean isLive(long nowNanos) {
-    return nowNanos - currentNanos < LIVE_FOR_NANOS;
+    return timeliness(nowNanos) != Timeliness.BEHIND;
+  }
+
+  Timeliness timeliness(long nowNanos) {
+    long lagNanos = nowNanos - currentNanos;
+    return lagNanos < ON_TIME_FOR_NANOS
+        ? Timeliness.ON_TIME
+        : lagNanos < LIVE_FOR_NANOS ? Timeliness.TRAILING : Timeliness.BEHIND;
   }
 }

@@ -177,7 +177,8 @@ class ChunkQueueTest {
 
     void step(int mostBytes) {
       if (ordered < taken.count() && (orders.isEmpty() || orders.getLast().isBegun())) {
-        orders.add(queue.order(taken, ordered, true, mostBytes, place(name), () -> {}));
+        orders.add(
+            queue.order(taken, ordered, taken.count(), true, mostBytes, place(name), () -> {}));
         ordered += orders.getLast().count();
       }
       ChunkQueue.Order first = orders.peek();
@@ -220,7 +221,7 @@ class ChunkQueueTest {
       while (orders.size() < 8 && (orders.isEmpty() || orders.getLast().isBegun())) {
         SheetHits next = sheet(new Sheet.Key(SPAN, exposureId, sent + orders.size()));
         var place = new ReadQueue.Position(new Origin("c" + exposureId, ""), false, exposureId, 0);
-        orders.add(queue.order(taking(next, 1), 0, true, CHUNK_BYTES, place, this));
+        orders.add(queue.order(taking(next, 1), 0, ROWS, true, CHUNK_BYTES, place, this));
       }
     }
   }
@@ -264,7 +265,7 @@ class ChunkQueueTest {
 
   private static ChunkQueue.Order order(
       ChunkQueue queue, TakenRows taken, int from, String client) {
-    return queue.order(taken, from, true, CHUNK_BYTES, place(client), () -> {});
+    return queue.order(taken, from, taken.count(), true, CHUNK_BYTES, place(client), () -> {});
   }
 
   private static ReadQueue.Position place(String client) {

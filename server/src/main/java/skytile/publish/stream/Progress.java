@@ -1,0 +1,86 @@
+package skytile.publish.stream;
+
+import java.time.Duration;
+import org.apache.commons.lang3.ObjectUtils;
+import skytile.publish.range.StreamPoint;
+
+/**
+ * What a {@link Cursor} shows other threads: which rows it still needs, and who keeps it waiting.
+ */
+final class Progress implements Rear.Member {
+  private static final Duration STOPPED = Duration.ofSeconds(10);
+
+  /** It runs while the subscriber has no room. */
+  final Stopwatch withoutRoom;
+
+  /** It runs while a step is due or under way. */
+  final Stopwatch stepping;
+
+  private final OpenStream stream;
+  private final Subscriber subscriber;
+  private final RowFinder finder;
+  private final Promptness promptness;
+
+  private volatile StreamPoint needed;
+  private volatile boolean hasOrders;
+  private volatile boolean isOver;
+  private volatile double share;
+
+  Progress(OpenStream stream, Subscriber subscriber, RowFinder finder) {
+    this.stream = stream;
+    this.subscriber = subscriber;
+    this.finder = finder;
+    withoutRoom = new Stopwatch(stream::nanoTime);
+    stepping = new Stopwatch(stream::nanoTime);
+    promptness = new Promptness(stream.nanoTime());
+    needed = stream.start().position();
+  }
+
+  void note(StreamPoint needed, boolean hasOrders, boolean isOver) {
+    this.needed = needed;
+    this.hasOrders = hasOrders;
+    this.isOver = isOver;
+  }
+
+  void noteTaken(TakenRows taken) {
+    SheetHits sheet = taken.sheet();
+    if (sheet != null) {
+      share = (double) taken.count() / sheet.keys().size();
+    } else if (stream.selection().filter().isPresent()) {
+      share = 0;
+    }
+  }
+
+  boolean hasLongHadNoRoom() {
+    return withoutRoom.lapNanos() > STOPPED.toNanos();
+  }
+
+  @Override
+  public StreamPoint needsFrom() {
+    return hasOrders ? needed : ObjectUtils.max(needed, finder.sleptThrough());
+  }
+
+  /** A filter's steps are its own affair, since it or its client's others may be dear to run. */
+  @Override
+  public boolean waitsForTheNode(long nowNanos) {
+    long ownNanos =
+        subscriber.readerNanos().orElseGet(withoutRoom::nanos)
+            + (stream.selection().filter().isPresent() ? stepping.nanos() : 0);
+    return promptness.isPrompt(nowNanos, ownNanos) && !isOver && stream.isLive();
+  }
+
+  @Override
+  public double share() {
+    return share;
+  }
+
+  @Override
+  public boolean canSpareTime() {
+    return stream.ageOfNext().compareTo(StreamStarts.MOVING) < 0;
+  }
+
+  @Override
+  public void wake() {
+    finder.wake();
+  }
+}
