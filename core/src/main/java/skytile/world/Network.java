@@ -1,5 +1,6 @@
 package skytile.world;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -45,6 +46,14 @@ public interface Network {
   default CompletableFuture<Reply> call(
       int node, String host, int port, Lane lane, byte[] request) {
     return call(host, port, lane, request);
+  }
+
+  /**
+   * Whether a connection is taken in time. The kernel does that even for a process that is frozen
+   * or starved, but not for one that has died, or across a cut. The future does not fail.
+   */
+  default CompletableFuture<Boolean> knock(String host, int port, Duration limit) {
+    return CompletableFuture.completedFuture(true);
   }
 
   /**

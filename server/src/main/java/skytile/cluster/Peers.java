@@ -258,6 +258,13 @@ public final class Peers {
     return Futures.within(loop, limit, result, () -> "node " + node + " did not answer in time");
   }
 
+  /** {@link Network#knock} at a node's port. One whose address is unknown passes. */
+  public CompletableFuture<Boolean> knock(int node, Duration limit) {
+    return member(node)
+        .map(it -> network.knock(it.host(), it.peerPort(), limit))
+        .orElseGet(() -> CompletableFuture.completedFuture(true));
+  }
+
   /** Opens the connection of a lane to another node, so that a later call finds it open. */
   public CompletableFuture<Boolean> connect(int node, Network.Lane lane) {
     Ping ping = new Ping();

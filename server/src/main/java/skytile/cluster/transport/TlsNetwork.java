@@ -19,6 +19,9 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -107,6 +110,21 @@ public final class TlsNetwork implements Network, AutoCloseable {
     boolean isTooLarge = lane == Lane.CONTROL && request.length > Frame.MAX_PIECE_BYTES;
     Peer peer = new Peer(host, port, isTooLarge ? Lane.SAVING : lane, meant);
     return clients.computeIfAbsent(peer, this::connect).call(request);
+  }
+
+  /** It waits in the kernel, so a pause of this process is not taken for the other's silence. */
+  @Override
+  public CompletableFuture<Boolean> knock(String host, int port, Duration limit) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+            socket.connect(new InetSocketAddress(host, port), (int) limit.toMillis());
+            return true;
+          } catch (IOException _) {
+            return false;
+          }
+        },
+        Thread.ofPlatform().daemon().name("knock")::start);
   }
 
   @Override

@@ -122,6 +122,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 new Forbearance(
                     settings.self().id(),
                     node -> peers.call(node, new Peers.Ping(), Timeouts.ANSWER),
+                    peers::knock,
                     System::nanoTime),
                 listenerCalls),
             inquiry);

@@ -147,6 +147,7 @@ final class Session {
    */
   void standIfDue() {
     eligibility.tick();
+    context.forbearance().tick(inbound.silence());
     if ((patient || division.getRaftConf().getCurrentPeers().size() <= 3 || followsFarLeader())
         && timer.tick()
         && division.getInfo().isFollower()

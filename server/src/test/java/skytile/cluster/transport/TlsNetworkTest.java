@@ -256,6 +256,16 @@ class TlsNetworkTest {
   }
 
   @Test
+  void aKnockIsAnsweredForAFrozenProcessAndNotForADeadOne() throws Exception {
+    Duration limit = Duration.ofMinutes(1);
+    try (var _ = new ServerSocket(port, 0, InetAddress.ofLiteral(HOST))) {
+      assertThat(client.knock(HOST, port, limit).get()).isTrue();
+    }
+    assertThat(client.knock(HOST, port, limit).get()).isFalse();
+    assertThat(client.knock("[not an address]", port, limit).get()).isFalse();
+  }
+
+  @Test
   void aHostWithNoAddressIsUnavailable() {
     assertUnavailable(
         bytes(client.call("[not an address]", port, Lane.CONTROL, HELLO)), "Unresolved");

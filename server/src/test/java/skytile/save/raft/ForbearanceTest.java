@@ -16,10 +16,12 @@ class ForbearanceTest {
   private long nanos;
   private long term;
   private boolean oldLeadersAnswer = true;
+  private boolean takesConnections = true;
   private final Forbearance voter =
       new Forbearance(
           0,
           _ -> oldLeadersAnswer ? completedFuture(true) : Futures.unavailable("dead"),
+          (_, _) -> completedFuture(takesConnections),
           () -> nanos);
 
   @Test
@@ -78,6 +80,32 @@ class ForbearanceTest {
       elect(oldLeadersAnswer ? ofMillis(50) : ofSeconds(1));
     }
     assertThat(voter.bars(0, ofMillis(700))).isFalse();
+  }
+
+  @Test
+  void aLeaderThatIsGoneIsBorneWithOnlyIfOthersSeemedSoAndWereNot() {
+    elect(ofSeconds(1));
+    for (boolean isThere : new boolean[] {true, true, true, false, false}) {
+      assertThat(isBorneWith(false)).isFalse();
+      var _ = isBorneWith(isThere);
+      elect(ofSeconds(1));
+    }
+    assertThat(isBorneWith(false)).as("after two pauses of whole machines").isTrue();
+
+    nanos += Duration.ofMinutes(2).toNanos();
+    for (int alarm = 0; alarm < 3; alarm++) {
+      var _ = isBorneWith(true);
+      elect(ofSeconds(1));
+    }
+    assertThat(isBorneWith(false)).as("a dead one, after starved ones").isFalse();
+    assertThat(isBorneWith(true)).as("a starved one").isTrue();
+  }
+
+  private boolean isBorneWith(boolean isThere) {
+    takesConnections = isThere;
+    voter.heardAfter(ofMillis(100));
+    voter.tick(ofMillis(400));
+    return voter.bars(0, ofMillis(700));
   }
 
   /** A busy machine can only make the last election later. */
