@@ -101,6 +101,12 @@ public record ClusterMap(
     return replicas.get(shard).getFirst();
   }
 
+  /** A shard's replicas from before any move that is under way, which lists its newcomers last. */
+  public List<Integer> settledReplicas(int shard) {
+    List<Integer> all = replicas.get(shard);
+    return all.subList(0, Math.min(all.size(), charter.replicas()));
+  }
+
   /** For all nodes at once. One without a shard is left out. */
   public Map<Integer, List<Integer>> shardsByNode() {
     Map<Integer, List<Integer>> shards = new HashMap<>();

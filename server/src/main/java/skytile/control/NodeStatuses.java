@@ -16,14 +16,7 @@ record NodeStatuses(NodeReports reports, ClusterMap map, long deleteWatermark, l
     int id = member.id();
     List<Integer> shards = reports.shardsOf(map, id);
     List<Integer> behind =
-        shards.stream()
-            .filter(
-                shard ->
-                    reports
-                        .replica(id, shard)
-                        .filter(it -> it.current() && it.synced() >= deleteWatermark)
-                        .isEmpty())
-            .toList();
+        shards.stream().filter(shard -> !isSound(id, shard) && isCountedOn(id, shard)).toList();
     String waitingFor =
         reports
             .fresh(id)
@@ -48,6 +41,24 @@ record NodeStatuses(NodeReports reports, ClusterMap map, long deleteWatermark, l
     return reports.fresh(id).flatMap(last -> arrears(last)).map(node::waitingAlsoFor).orElse(node);
   }
 
+  private boolean isSound(int node, int shard) {
+    return reports
+        .replica(node, shard)
+        .filter(it -> it.current() && it.synced() >= deleteWatermark)
+        .isPresent();
+  }
+
+  /**
+   * A shard that is moving to a node is nothing that the node has lost or missed, as long as most
+   * of its earlier replicas have it. All nodes take a dead one's shards, and must not all seem
+   * unfit.
+   */
+  private boolean isCountedOn(int node, int shard) {
+    List<Integer> settled = map.settledReplicas(shard);
+    return settled.contains(node)
+        || 2 * settled.stream().filter(it -> isSound(it, shard)).count() <= settled.size();
+  }
+
   /** What a node has missed while it ran, in words; empty if nothing. */
   private Optional<String> arrears(Heard last) {
     NodeReport report = last.report();
@@ -56,9 +67,11 @@ record NodeStatuses(NodeReports reports, ClusterMap map, long deleteWatermark, l
       return Optional.of(
           missing == 0 ? "its log is catching up" : "it lacks " + missing + " exposure files");
     }
-    return Optional.of(reports.lateShards(map, report.node(), reports.due()))
-        .filter(late -> !late.isEmpty())
-        .map(late -> catchingUp(last, late));
+    List<Integer> late =
+        reports.lateShards(map, report.node(), reports.due()).stream()
+            .filter(shard -> isCountedOn(report.node(), shard))
+            .toList();
+    return late.isEmpty() ? Optional.empty() : Optional.of(catchingUp(last, late));
   }
 
   private static boolean servesMeanwhile(NodeReport report) {

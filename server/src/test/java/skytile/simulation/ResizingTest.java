@@ -19,7 +19,6 @@ import skytile.save.ledger.Command;
 import skytile.save.ledger.LedgerStateMachine;
 import skytile.simulation.Site.Machine;
 import skytile.world.BadInput;
-import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 
 /** A cluster that has grown or shrunk is as safe as one that was founded at its size. */
@@ -285,7 +284,6 @@ class ResizingTest {
   }
 
   @Test
-  @KnownBug(value = "healing-nodes-are-not-reachable", fails = "living nodes")
   void nodesThatCopyADeadNodesShardsAreStillReachable() {
     try (Drill drill = new Drill(4, 0, 10, it -> it.deadAfter.toMinutes() < 1)) {
       assertThat(drill.ask(node -> node.ledger().save(Drill.allSky(1), 0, false)))

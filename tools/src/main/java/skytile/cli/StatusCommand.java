@@ -42,6 +42,7 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
     out.flush();
     boolean whole =
         status.path("nodes").valueStream().allMatch(n -> n.path("reachable").asBoolean())
+            && status.path("tiles").path("degraded").asInt() == 0
             && status.path("problems").isEmpty();
     return status.has("error") ? 1 : whole ? 0 : 3;
   }

@@ -19,8 +19,7 @@ import skytile.cluster.FeatureLevel;
 public record TileQuorum(ClusterMap map, Collection<Integer> givenUp) {
   public boolean isMet(int shard, Predicate<Integer> hasIt) {
     List<Integer> replicas = map.replicas().get(shard);
-    List<Integer> settled =
-        replicas.subList(0, Math.min(replicas.size(), map.charter().replicas()));
+    List<Integer> settled = map.settledReplicas(shard);
     boolean countsSettled =
         map.has(FeatureLevel.EDITIONS) && settled.stream().anyMatch(givenUp::contains);
     return suffice(replicas, hasIt) || (countsSettled && suffice(settled, hasIt));
