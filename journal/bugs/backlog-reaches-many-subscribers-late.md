@@ -6,4 +6,4 @@
 
 **One cause is measured.** For a crowded exposure to 300 subscribers, each node builds every alert nearly twice, where 4.1 built it once.
 
-**Beside it,** two bugs that were closed have shown again on 5.0.0. [Late filters](late-streams-leave-cores-idle.md) stayed 400 to 800 s behind beside idle cores, and [a chain of far mirrors](far-mirror-falls-behind.md) waited 118 and 136 s, where 4.1 took 16 to 19. No test shows any of the three yet.
+**Beside it,** two bugs that were closed have shown again on 5.0.0. [Late filters](late-streams-leave-cores-idle.md) stayed 400 to 800 s behind beside idle cores, and [a chain of far mirrors](far-mirror-falls-behind.md) waited 118 and 136 s, where 4.1 took 16 to 19. The mirrors have been mended since. No test shows the other two yet.

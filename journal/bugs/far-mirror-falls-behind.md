@@ -1,6 +1,6 @@
 # Far mirrors in a chain fell minutes behind
 
-**Fixed** at the third attempt, by [one request and one commit for many shards](../copying-runs.md). In one run of the same chain, on eight very busy cores
+`far-mirror-falls-behind`. It showed again on 5.0.0; [the last part](#again-on-500) has that. It was first **fixed** at the third attempt, by [one request and one commit for many shards](../copying-runs.md). In one run of the same chain, on eight very busy cores
 and with proxies that delayed each request, the longest wait was 39 s. So a gap can still miss one of the short times in which both mirrors are up.
 
 **Found by** an independent test of mirrors: two in a chain, 150 ms apart, each away for 10 s in every 40, with 256 shards and a cluster that keeps no files.
@@ -49,3 +49,43 @@ Several gaps with files between them are filled one by one. A chain whose mirror
 
 **Test.** `MirrorSimulationTest.aShortGapIsAskedForAloneAndForAllShardsAtOnce` and `CopyTurnsTest.onlyALargePageEarnsARest`.
 `MirrorSimulationTest.aGapOfAFewDetectionsDoesNotCostARequestForEachShard` counts the requests.
+
+## Again on 5.0.0
+
+A check of the release waited 118 and 136 s, where 4.1.0 took 16 to 19. We ran the same script on fewer and fewer cores, with every request logged. The node, both mirrors and the telescope share them.
+
+| the longest wait, s | 4 cores | 2 cores | 1 core |
+| --- | --- | --- | --- |
+| 4.1.0 | 16 | 17 | 133 |
+| 5.0.0 | 15 | 35 | 132 |
+| with no rests in a short copy, and a quicker first JVM | | | 145, 139 |
+| and a cache of the mirror's classes | | 15 | 131, 129 |
+
+**Cause.** The script starts one mirror 10 s before it kills the other. So a start and two copies must fit into 10 s, and each miss costs 20 s more. Both releases only just fit, and 5.0.0 starts about 0.3 s later. This is a miss of 5.0.0 on two cores:
+
+| step | s |
+| --- | --- |
+| the first mirror starts, in two JVMs | 3.6 |
+| it hears the news, and copies the register | 1.8 |
+| the node gives five offers, and rests after each | 1.4 |
+| the first mirror gives five offers, which are slow since it has just started, and rests seven times as long after each | 3.1, until the kill |
+
+**Fix.**
+
+- Public copies rest only once their recent pages have taken 2 s in all (`ShortCopies`). A long copy rests as before.
+- The build leaves the JDK's cache of the classes that a mirror's start loads. The JVM that only reads the options uses that of `ingest`.
+
+| a start on two cores, in four runs | s | core-seconds |
+| --- | --- | --- |
+| 4.1.0 | 2.3 to 2.7 | 3.7 to 4.3 |
+| 5.0.0 | 2.3 to 3.2 | 3.9 to 4.9 |
+| with the first JVM's cache | 2.2 to 2.4 | 3.4 to 3.7 |
+| with both caches | 1.3 to 1.5 | 2.0 to 2.2 |
+
+An archive of classes in place of the AOT cache was 0.15 s slower. We first let a lull of 10 s renew the 2 s, but any mirror that polls for a small file would have prevented the lull.
+
+**What stays.** On one core the script still fails. A start there takes 4.5 s, and the feed's handlers, which give way to all other threads, then wait for seconds behind three JVMs' compilers.
+
+**Cost.** The build is 55 MB larger. The first 2 s of a long copy may keep one query thread busy beside an exposure.
+
+**Tests.** `CopyTurnsTest.aShortCopyNeverRestsAndALongOneDoes` and `test_launcher.py`.

@@ -1,9 +1,18 @@
-"""The cache of classes that the build makes for `ingest`."""
+"""The caches of classes that the build makes for `ingest` and `mirror`."""
 
 import os
 import subprocess
+from pathlib import Path
 
-from cluster import ROOT
+import pytest
+
+from cluster import ROOT, free_ports
+
+
+@pytest.fixture(autouse=True)
+def _built():
+    """A build under these tests' options could record no cache."""
+    subprocess.run([ROOT / "skytile", "--version"], check=True)
 
 
 def test_ingest_starts_from_its_cache(tmp_path):
@@ -18,3 +27,18 @@ def test_ingest_starts_from_its_cache(tmp_path):
         check=True,
     )
     assert "would save 1 exposure" in done.stdout
+
+
+def test_a_mirror_starts_from_its_cache(tmp_path):
+    options = [f"--dir={tmp_path}", f"--port={free_ports(1)}", "--no-warm-up", "--memory-mib=768"]
+    with subprocess.Popen(
+        [ROOT / "skytile", "mirror", *options],
+        env=os.environ | {"JAVA_TOOL_OPTIONS": "-XX:AOTMode=on"},
+        stdout=subprocess.PIPE,
+        text=True,
+    ) as mirror:
+        try:
+            assert any("the mirror listens at" in line for line in mirror.stdout)
+            assert "mirror.aot" in Path(f"/proc/{mirror.pid}/maps").read_text()
+        finally:
+            mirror.kill()

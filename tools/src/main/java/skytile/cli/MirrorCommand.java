@@ -41,6 +41,11 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
   /** Set once this process has become a JVM with a node's options. */
   private static final String TUNED = "skytile.mirror.tuned";
 
+  /**
+   * The launcher names the JDK's cache of the classes that a start loads, which halves its time.
+   */
+  private static final String CLASSES = "skytile.mirror.classes";
+
   @Spec private CommandSpec command = CommandSpec.create();
 
   @Option(
@@ -164,6 +169,9 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
       ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
           .filter(option -> option.startsWith("-D"))
           .forEach(options::add);
+      Optional.ofNullable(System.getProperty(CLASSES))
+          .map(cache -> List.of("-XX:AOTCache=" + cache, "-Xlog:aot*=off,cds*=off,class+path=off"))
+          .ifPresent(options::addAll);
       NodeJvm.become(memoryMib, !skipsWarmUp, options, Main.class, arguments);
     }
     Thread.setDefaultUncaughtExceptionHandler((_, bug) -> NodeMain.halt(bug));

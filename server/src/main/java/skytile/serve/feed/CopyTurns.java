@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
@@ -12,7 +13,7 @@ import skytile.save.access.LedgerClient;
 /**
  * Paces the pages of all public copies together. Between exposures they may take half the cores.
  * While an exposure is on its way to subscribers they get one page at a time, and then {@linkplain
- * CopyRests rest}.
+ * CopyRests rest}, unless the copy is {@linkplain ShortCopies short}.
  */
 final class CopyTurns {
   /** Fewer than the threads of queries, so that a look-up finds one free. */
@@ -25,6 +26,8 @@ final class CopyTurns {
 
   private final BooleanSupplier isLive;
   private final CopyRests rests;
+  private final LongSupplier nanoTime;
+  private final ShortCopies shortCopies;
   private final Limiter pages;
   private final Limiter besideLive = new Limiter("pages of public copies beside an exposure", 1);
 
@@ -34,10 +37,13 @@ final class CopyTurns {
         () ->
             ledger.lastWatermarks().backlog() > 0
                 || ledger.arrivals().firstWithin(DELIVERY).isPresent(),
-        new CopyRests(ledger::ownStatus));
+        new CopyRests(ledger::ownStatus),
+        System::nanoTime);
   }
 
-  CopyTurns(int pagesAtOnce, BooleanSupplier isLive, CopyRests rests) {
+  CopyTurns(int pagesAtOnce, BooleanSupplier isLive, CopyRests rests, LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
+    shortCopies = new ShortCopies(nanoTime);
     this.rests = rests;
     this.isLive = isLive;
     pages = new Limiter("pages of public copies at once", pagesAtOnce);
@@ -51,21 +57,24 @@ final class CopyTurns {
   }
 
   private <T> T readFreely(Supplier<T> page) {
-    long startNanos = System.nanoTime();
+    long startNanos = nanoTime.getAsLong();
     T read = page.get();
-    rests.earn(System.nanoTime() - startNanos);
+    long pageNanos = nanoTime.getAsLong() - startNanos;
+    var _ = shortCopies.admit(pageNanos);
+    rests.earn(pageNanos);
     return read;
   }
 
   private <T> T readAndRest(Holder client, Supplier<T> page) {
     Limiter.Permit turn = besideLive.await(client, 1, 0, WAIT_FOR_TURN);
-    long startNanos = System.nanoTime();
+    long startNanos = nanoTime.getAsLong();
     try {
       return page.get();
     } finally {
+      long pageNanos = nanoTime.getAsLong() - startNanos;
       var _ =
           rests
-              .nanosAfter(System.nanoTime() - startNanos)
+              .nanosAfter(shortCopies.admit(pageNanos) ? 0 : pageNanos)
               .thenAccept(
                   rest ->
                       CompletableFuture.delayedExecutor(rest, TimeUnit.NANOSECONDS)

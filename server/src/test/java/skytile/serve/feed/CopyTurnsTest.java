@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -33,14 +34,17 @@ class CopyTurnsTest {
   void betweenExposuresSeveralPagesAreReadAtOnce() {
     Phaser together = new Phaser(AT_ONCE);
     assertThat(
-            mostAtOnce(new CopyTurns(AT_ONCE, () -> false, rests), together::arriveAndAwaitAdvance))
+            mostAtOnce(
+                new CopyTurns(AT_ONCE, () -> false, rests, System::nanoTime),
+                together::arriveAndAwaitAdvance))
         .isEqualTo(AT_ONCE);
   }
 
   @Test
   void besideAnExposureOnePageIsReadAtATime() {
     Runnable page = () -> LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
-    assertThat(mostAtOnce(new CopyTurns(AT_ONCE, () -> true, rests), page)).isOne();
+    assertThat(mostAtOnce(new CopyTurns(AT_ONCE, () -> true, rests, System::nanoTime), page))
+        .isOne();
   }
 
   @Test
@@ -68,6 +72,33 @@ class CopyTurnsTest {
     for (int exposure = 0; exposure < 100; exposure++) {
       assertThat(pagesBesideExposures(4)).isEqualTo(5);
       rests.earn(Duration.ofSeconds(random.nextInt(5, 40)).toNanos());
+    }
+  }
+
+  /** With no credit left, each page that would rest asks for the status. */
+  @Test
+  void aShortCopyNeverRestsAndALongOneDoes() {
+    AtomicLong nanos = new AtomicLong();
+    AtomicInteger rested = new AtomicInteger();
+    CopyRests spent =
+        new CopyRests(
+            () -> {
+              rested.incrementAndGet();
+              return status;
+            });
+    IntStream.range(0, 10).forEach(_ -> spent.nanosAfter(PAGE_NANOS).join());
+    CopyTurns turns = new CopyTurns(AT_ONCE, () -> true, spent, nanos::get);
+    for (int pages : new int[] {5, 5, 1000, 5, 19}) {
+      rested.set(0);
+      for (int page = 0; page < pages; page++) {
+        turns.read(Holder.NODE, () -> nanos.addAndGet(PAGE_NANOS));
+        nanos.addAndGet(rested.get() > 0 ? 7 * PAGE_NANOS : 0);
+      }
+      assertThat(rested).hasValue(Math.max(0, pages - 19));
+      for (int poll = 0; poll < 15; poll++) {
+        nanos.addAndGet(Duration.ofSeconds(5).toNanos());
+        turns.read(Holder.NODE, () -> nanos.addAndGet(1_000_000));
+      }
     }
   }
 
