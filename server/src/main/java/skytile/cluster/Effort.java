@@ -42,7 +42,8 @@ public final class Effort {
   private void sample(long used, int cores) {
     long now = loop.nanoTime();
     double share = (double) (used - usedNanos) / Math.max(1, now - sampledNanos) / cores;
-    percent += WEIGHT * (100 * Math.clamp(share, 0, 1) - percent);
+    double mean = percent;
+    percent = mean + WEIGHT * (100 * Math.clamp(share, 0, 1) - mean);
     sampledNanos = now;
     usedNanos = used;
   }
