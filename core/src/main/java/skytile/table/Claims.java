@@ -60,6 +60,17 @@ final class Claims {
   private static final Pattern COLUMN_NUMBERS =
       Pattern.compile("(?i)\\bcolumns? [0-9]++(?:(?: and |-)[0-9]++)?");
   private static final Pattern MAGNITUDE_FORMULA = Pattern.compile("2\\.5[ *]*+log");
+
+  /** A number that follows its very name is a zero point, however unusual. */
+  private static final Pattern ZERO_POINT_ITSELF =
+      Pattern.compile(
+          "(?i)(?<![\\w-])(?:(?:mag|phot)?[_-]?(?:zpt?|zero[ _-]?(?:point|pt))|magzero)(?: value)?"
+              + " *+(?:[=:]|is)? *+'?([-+]?[0-9]++(?:\\.[0-9]*+)?+(?:e[-+]?[0-9]++)?+)(?![\\w%-])");
+
+  private static final Pattern OF_A_CORRECTION =
+      Pattern.compile(
+          "(?i)err|unc|rms|sig|scatter|std|precis|accura|offset|corr|delta|drift|resid|stars|version");
+
   private static final Pattern FORMER_UNIT =
       Pattern.compile("(?i)(?<!be |not |yet )\\b(?:converted|calibrated) from [^\\s)]++");
   private static final Pattern TAI = Pattern.compile("(?i)(?<!\\p{L})tai(?!\\p{L})");
@@ -255,6 +266,10 @@ final class Claims {
           .map(number -> isAFlux ? 2.5 * Math.log10(number) : number)
           .filter(magnitude -> magnitude > 8 && magnitude < 40)
           .forEach(it -> note(Doubt.ZERO_POINT, claim(Units.ofZeroPoint(it), from, to)));
+      Matcher own = ZERO_POINT_ITSELF.matcher(text);
+      if (own.find() && !OF_A_CORRECTION.matcher(text).find()) {
+        note(Doubt.ZERO_POINT, claim(Units.ofZeroPoint(Conversion.number(own.group(1))), from, to));
+      }
     }
 
     private void readFactor(String word, int from, int to) {

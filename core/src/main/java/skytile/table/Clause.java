@@ -70,9 +70,30 @@ final class Clause {
 
   private static final String NAME = "\\b(?:(?:psf?)?flux(?:es|_?err)?|ra|dec|mjd)\\b";
 
+  private static final String TURNED =
+      "(?:swapped|switched|(?:inter|ex)changed|transposed|reversed|inverted|flipped|negated"
+          + "|mirrored|squared)\\b";
+
+  /** As in "ra and dec are swapped" and "flux has the opposite sign". */
+  private static final String REDEFINED =
+      NAME
+          + "(?: (?:signs?|values?|columns?|is|are|was|were|has|have|been))*+ (?:"
+          + TURNED
+          + "|(?:(?:the|an?) )?(?:opposite|wrong|reversed|inverted|flipped) sign)|\\bsigns? of"
+          + " (?:the )?"
+          + NAME
+          + " (?:is|are|was|were) "
+          + TURNED
+          + "|^\\W*+"
+          + TURNED
+          + " "
+          + NAME;
+
   private static final Pattern ARITHMETIC =
       Pattern.compile(
           "(?i)"
+              + REDEFINED
+              + "|"
               + NAME
               + "(?: values?| column)?[ (]*+(?:[*/^×]{1,2}=?|x|times|plus|minus|over)"
               + "[ (]*+(?!1(?![0-9.e]))[0-9]"

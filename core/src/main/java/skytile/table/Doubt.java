@@ -107,7 +107,9 @@ public enum Doubt {
       """
       mas, milliarc*, pix, pixel, pixels, pc, kpc, mpc, *parsec*, light years, solar radi*, solrad,
       rsun, r sun, rsol, stellar radi*, earth radi*, jupiter radi*, planet radi*, planetary radi*,
-      physical radi*, linear radi*, in km, in au, in solar units\
+      physical radi*, linear radi*, in km, in au, in solar units, gpc, kly, mly, lightyear*,
+      light year, in ly, in lyr, radius ly, radius lyr, radius km, radius au, kilomet*,
+      astronomical units, rjup, r jup, rearth, r earth\
       """),
   RADIUS_IN_DEGREES(
       Field.RADIUS, "arcsec", "deg, degs, degree, degrees, \u00b0, degr\u00e9s, grad, grados");

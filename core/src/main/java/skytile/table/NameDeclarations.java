@@ -32,7 +32,7 @@ public final class NameDeclarations {
   /** Lengths and pixels, which are refused, and the short names of two angles. */
   private static final Pattern OF_A_RADIUS =
       Pattern.compile(
-          "(?:.*radius|.*[0-9]|re?|reff)?([km]?pc|(?:kilo|mega)?parsecs?|k?ly|au|km|px|pix|pixels?"
+          "(?:.*radius|.*[0-9]|re?|reff)?([kmg]?pc|(?:kilo|mega)?parsecs?|[km]?lyr?|lightyears?|au|km|px|pix|pixels?"
               + "|image|sun|sol|solar|solrad|earth|jup|jupiter|amin|asec)");
 
   private static final Pattern OLD_EQUINOX =

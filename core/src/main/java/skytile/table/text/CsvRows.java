@@ -51,6 +51,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   private boolean isBelowARow;
   private boolean isHeaderAComment;
   private int gaps;
+  private int fieldsBeforeGap;
   private long firstRowLine;
 
   /** Why rows may be missing or misread, which no skipping of bad rows can mend. */
@@ -107,6 +108,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   protected void addField(char[] chars, int offset, int length, boolean quoted) {
     if (length == 0 && separator == ' ' && !quoted) {
       gaps++;
+      fieldsBeforeGap = fields;
       return;
     }
     int column = fields++;
@@ -335,7 +337,11 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     }
     if (!rowNames.hasSeenEnough()) {
       firstRowLine = firstRowLine == 0 ? line : firstRowLine;
-      rowNames.endRow(fields, lastFilledField, gaps);
+      rowNames.endRow(
+          fields,
+          lastFilledField,
+          gaps,
+          gaps > 0 && fieldsBeforeGap > 0 && fieldsBeforeGap < fields);
       if (rowNames.hasSeenEnough()) {
         noteRowNames();
       }

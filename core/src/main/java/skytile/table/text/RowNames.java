@@ -27,6 +27,7 @@ final class RowNames {
   private final CsvShape header;
   private final boolean endsWithAPosition;
   private final boolean endsWithAMeasurement;
+  private final boolean beginsWithTheChip;
   private final int leadingIds;
   private final boolean mayBeSaved;
   private int rows;
@@ -45,6 +46,8 @@ final class RowNames {
     String last = header.columns().stream().map(Column::name).reduce("", (_, name) -> name);
     endsWithAPosition = Field.RA.isCalled(last) || Field.DEC.isCalled(last);
     endsWithAMeasurement = Field.FLUX.isCalled(last) || Field.FLUX_ERR.isCalled(last);
+    beginsWithTheChip =
+        header.columns().stream().limit(1).anyMatch(it -> Field.CHIP.isCalled(it.name()));
     leadingIds =
         (int) header.columns().stream().takeWhile(it -> AN_ID.matcher(it.name()).matches()).count();
   }
@@ -68,21 +71,29 @@ final class RowNames {
 
   /**
    * Whether the counted first value is the first column's own. If it were a row's name, the value
-   * after the leading ids would be an id too, and the last column would be empty.
+   * after the leading ids would be an id too, unless one of those were the empty value. That does
+   * harm only if the name is taken for the chip.
    */
-  private boolean beginsAsItsHeaderSays() {
-    return leadingIds > 0 && (endsWithAMeasurement || afterIds.contains("."));
+  private boolean beginsAsItsHeaderSays(boolean hasInnerGap) {
+    if (leadingIds == 0 || (hasInnerGap && beginsWithTheChip)) {
+      return false;
+    }
+    return afterIds.contains(".") || (endsWithAMeasurement && !hasInnerGap && !beginsWithTheChip);
   }
 
   /**
    * @param filled the number of fields up to the last that is not blank
    * @param gaps if spaces separate the fields, how many of them separate none
+   * @param hasInnerGap whether the last of those lies between two values
    */
-  void endRow(int fields, int filled, int gaps) {
+  void endRow(int fields, int filled, int gaps, boolean hasInnerGap) {
     rows++;
     boolean isCounted = COUNTED.matcher(first).matches();
     boolean mayHideAValue =
-        isCounted && (isQuoted ? gaps > 0 : gaps == 1 && !mayBeSaved && !beginsAsItsHeaderSays());
+        isCounted
+            && (isQuoted
+                ? gaps > 0
+                : gaps == 1 && !mayBeSaved && !beginsAsItsHeaderSays(hasInnerGap));
     if (fields + (mayHideAValue ? 1 : 0) > header.width() && fields <= header.width() + 1) {
       longer++;
       boolean mayBeAName = isQuoted || isCounted;

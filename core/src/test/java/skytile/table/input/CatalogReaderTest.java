@@ -26,7 +26,8 @@ class CatalogReaderTest {
   private record Read(Map<String, List<Object>> columns, List<Integer> rows, String notes) {}
 
   @ParameterizedTest
-  @ValueSource(strings = {"R25_kpc", "r_pc", "size_pix", "A_pixels", "Rsun", "reMpc", "R [kpc]"})
+  @ValueSource(
+      strings = {"R25_kpc", "r_pc", "size_pix", "A_pixels", "Rsun", "reMpc", "r_lyr", "R [kpc]"})
   void aNamedRadiusThatIsNoAngleIsRefused(String title) {
     assertThatThrownBy(
             () -> read("ra,dec," + title + "\n1,2,3\n", "radius=" + title.split(" ", 2)[0]))
@@ -53,6 +54,16 @@ class CatalogReaderTest {
     String file = "# radius in solar radii\nra,dec,radius\n1,2,0.8\n";
     assertThatThrownBy(() -> read(file, "")).hasMessageContaining("may change the meaning");
     assertThat(read(file, "radius=").columns).containsOnlyKeys("ra", "dec", "radius_2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"in ly", "in lyr", "in kly", "[lightyears]", "(AU)", "[km]", "in Rjup", "in Gpc"})
+  void aRadiusThatARemarkCallsALengthIsNotTakenForArcsec(String unit) {
+    assertThatThrownBy(() -> read("# radius " + unit + "\nra,dec,radius\n1,2,0.8\n", ""))
+        .hasMessageContaining("may change the meaning");
+    assertThat(read("# RR Lyr, AU Mic and Ly alpha\nra,dec,radius\n1,2,0.8\n", "").columns)
+        .containsEntry("radius", List.of(0.8));
   }
 
   @Test

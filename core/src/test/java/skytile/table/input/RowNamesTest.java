@@ -39,6 +39,10 @@ class RowNamesTest {
             "ra dec flux fluxErr note\n1 10.5 2.5 3 4 \n2 11.5 2.5 3 4 \n",
             "ra dec flux fluxErr\n1 10.5 2.5 3 \n2 11.5 2.5 3 \n",
             "ra dec note flux fluxErr\n1 10.5 2.5  3 4\n2 11.5 2.5  3 4\n",
+            "chip ra dec note flux fluxErr\n1 7 10.5 2.5  3 4\n2 7 11.5 2.5  3 4\n",
+            "id ra dec note flux fluxErr\n1 7 10.5 2.5  3 4\n2 8 11.5 2.5  3 4\n",
+            "chip name ra dec flux fluxErr\n1 7  10.5 2.5 3 4\n2 7  11.5 2.5 3 4\n",
+            "chip ra dec flux fluxErr\n1 7 10.5 2.5 3 \n2 7 11.5 2.5 3 \n",
             "chip ra dec flux fluxErr note\n1 7 10.5 2.5 3 4 \n2 7 11.5 2.5 3 4 \n")) {
       assertThatThrownBy(() -> csv(text), "%s", text).hasMessageContaining("row.names=FALSE");
     }

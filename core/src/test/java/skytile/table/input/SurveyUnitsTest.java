@@ -340,10 +340,47 @@ class SurveyUnitsTest {
     refused("# ADU, TT\n" + BARE, survey("flux=uJy mjd=UTC"), "contradicts");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ra and dec are swapped",
+        "flux sign is reversed",
+        "the ra and dec columns have been interchanged",
+        "Swapped RA and Dec",
+        "the sign of the flux is flipped",
+        "flux has the opposite sign",
+        "FLUX SQUARED",
+        "MAGZP=0",
+        "ZP = -25",
+        "zero point: 48.6"
+      })
+  void aRemarkThatTurnsAColumnOrGivesAnOddZeroPointContradictsAStatement(String remark) {
+    refused("# " + remark + "\n" + BARE, survey(USUAL), "contradicts");
+  }
+
+  @Test
+  void aColumnOfZeroPointsThatAreZeroContradictsAStatement() {
+    refused("ra,dec,flux,fluxErr,magzp\n1,2,3,4,0\n", survey(USUAL), "contradicts");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ra and dec are not swapped",
+        "sorted by flux in reversed order",
+        "MAGZPUNC = 0.02",
+        "NZP = 5",
+        "rms of the zero point: 0.03",
+        "zp = 31.4"
+      })
+  void remarksThatOnlyResembleThoseAreTakenUnderAStatement(String remark) {
+    assertThat(catchThrowable(() -> read("# " + remark + "\n" + BARE, survey(USUAL)))).isNull();
+  }
+
   @Test
   @KnownBug(value = "plain-contradictions-still-pass", fails = "remarks that are passed over")
   void aRemarkThatRedefinesAColumnWithNoUnitIsRefusedUnderAStatement() {
-    for (String remark : List.of("ra and dec are swapped", "flux sign is reversed")) {
+    for (String remark : List.of("ra holds the declination", "flux includes the host")) {
       assertThat(catchThrowable(() -> read("# " + remark + "\n" + BARE, survey(USUAL))))
           .as("remarks that are passed over")
           .isInstanceOf(BadInput.class);
