@@ -12,4 +12,7 @@
 
 **Cost.** In those topics about one exact commit in 16 looks rounded, and repeats up to 32 alerts. Both figures follow the spacing of doubles. A program that stores such an offset as a double by itself, and seeks to it once more alerts have come, can still miss up to 16: see the rule's last part.
 
+**A second reader's attempt,** on paper. An exact program and a rounding one send the same fetch, and only the second is owed the records before it. Clients drop those unless the fetch is first refused. A refusal can now lead both `earliest` and `latest` to any offset, [as for forgotten groups](stand-in-stops-librdkafkas-commits.md), so that would repeat at most 32 alerts.
+But it would meet every exact client whose position happens to be a double, at each new connection. Those that reset nothing would stop, and one under `latest` whose connection broke just then would skip to the end. That trades a few alerts of a faulty program for all the backlog of a sound one. Refusing only clients that name JavaScript would miss doubles in JSON and in other languages, and we cannot run those clients.
+
 **Test.** `KafkaConsumersTest.aGroupThatRoundsTheHighOffsetsOfReleaseFiveSkipsNothing`, and `TopicOffsetsModelTest.underARightClockEachRestoreOfAnyBackupJumpsHigherAndADoubleHoldsEveryOffset`. The real JavaScript client was not run, only its arithmetic.

@@ -16,6 +16,15 @@
 | Nodes refuse a mirror of 5.0.0 once a timeline draws | All its subscribers stop just after a disaster, also those over HTTP |
 | Forks keep the offsets of 5.0.0 | Wrong clocks and doubles skip alerts again |
 
+**A second reader's attempt,** also on paper. The consumer's rule keeps a highest offset for each header, and a mirror of 5.0.0 cannot be changed. So one of three things must hold: the nodes give the mirror's offsets, they give another header, or the mirror serves nothing. Each is a row above. A new header on the upgraded mirror alone does not reach a consumer that read there before the upgrade.
+
+| further option | outcome |
+| --- | --- |
+| Nodes also serve the offsets of 5.0.0, as a second name for each alert | A consumer that moves has no commit there, starts at the nodes' own offsets, and still drops them |
+| Nodes tell an old mirror a false time of the fork, from which it works out the drawn offsets | It would work for `alerts`, but not for a survey that 5.1 founded. The mirror would publish that time in its notices, keep it after its upgrade, and found a survey on it at a promotion |
+
+Each cure harms more users than the bug, which needs an old mirror, a fork in that window, a move, and that rule.
+
 **Meanwhile** the manual has mirrors upgraded first, and gives a rule for repeats that does not rest on offsets.
 
 **Test.** `OldMirrorOffsetsTest`, which is expected to fail.

@@ -13,6 +13,9 @@
 | Each address goes on from its own last commit | A member that takes a partition back rereads all that the others have read since. A stranger who joins still takes half the partitions |
 | Ids are secret, and no anonymous group is listed | Stock tools list nothing, and the ids that people choose are easily guessed |
 
+**A second reader found no fix either.** Let a consumer read, stop, and be followed by another with the same `group.id`, which reads and commits. That is an owner who has moved to a new machine, or it is a stranger, and the requests are the same. When the first machine returns, the owner is owed nothing in one case and everything in the other. The only answer that skips in neither is to go back to where that machine stopped. That is the third row: every group with two machines would reread all since each one's last turn, without bound, and its lag would never fall.
+Telling them apart by `client.id` would pass the test below, and nothing else: librdkafka's is the same everywhere. Refusing anonymous commits would stop every program that follows the manual of 5.0.0.
+
 A login ends it, and [a stranger can no longer lock a group out](full-login-refuses-its-groups.md).
 
 **Test.** `WideGroupsTest.aStrangerCannotMakeAnAnonymousGroupSkipAlerts` is expected to fail.
