@@ -7,7 +7,7 @@
 **Fix.** `ManifestIndex` notes for each folder how many mounts lie on the way to it. If another folder appears in its place under fewer mounts, the share is away. Its manifests stay known, and no deadline passes.
 Comparing devices would miss a bind mount. Holding for every new inode would stop a survey that moves its inbox aside each night.
 
-**Cost.** After an unmount that is meant, the watcher needs a restart, and says so. The table of mounts is read whenever a folder has changed.
-A watcher that [starts while its share is away](watcher-started-without-its-share.md) still misses it.
+**Cost.** After an unmount that is meant, the watcher must be told, and says how. The table of mounts is read whenever a folder has changed.
+It also [remembers its shares through a restart](watcher-started-without-its-share.md).
 
 **Test.** `ManifestIndexTest.aShareThatIsAwayHidesItsManifestsAndTakesNoneBack`.

@@ -43,8 +43,13 @@ final class Attendance implements AutoCloseable {
    *
    * @param offer the number of the latest request with chips, or one past it once that is void
    * @param exposureId of that request, while it is open
+   * @param withheld the most chips of another time or band that the answers leave out
    */
-  private record Word(long offer, Optional<Long> exposureId, List<Call> answers) {}
+  private record Word(long offer, Optional<Long> exposureId, List<Call> answers, int withheld) {
+    Word(long offer, Optional<Long> exposureId) {
+      this(offer, exposureId, List.of(), 0);
+    }
+  }
 
   /** The cluster's last final answer to this client. */
   private record Heard(Client client, Reply reply) {}
@@ -54,7 +59,7 @@ final class Attendance implements AutoCloseable {
   private final Semaphore news = new Semaphore(0);
   private final Thread thread = Thread.ofVirtual().name("attendance").unstarted(this::keepTelling);
   private volatile Optional<Client> client = Optional.empty();
-  private volatile Word word = new Word(0, Optional.empty(), List.of());
+  private volatile Word word = new Word(0, Optional.empty());
   private volatile Optional<Long> coming = Optional.empty();
   private volatile Optional<Heard> heard = Optional.empty();
 
@@ -91,7 +96,7 @@ final class Attendance implements AutoCloseable {
       withdraw();
       return chips;
     }
-    say(new Word(word.offer + 1, Optional.of(chips.exposureId()), List.of()));
+    say(new Word(word.offer + 1, Optional.of(chips.exposureId())));
     return chips.with("offer", run + "," + word.offer);
   }
 
@@ -102,7 +107,7 @@ final class Attendance implements AutoCloseable {
 
   void withdraw() {
     if (word.exposureId.isPresent()) {
-      say(new Word(word.offer + 1, Optional.empty(), List.of()));
+      say(new Word(word.offer + 1, Optional.empty()));
     }
   }
 
@@ -138,9 +143,9 @@ final class Attendance implements AutoCloseable {
   }
 
   /** Each of these was followed by a whole look, which found no more than is offered. */
-  void answer(List<Call> calls) {
-    if (!calls.equals(word.answers)) {
-      say(new Word(word.offer, word.exposureId, calls));
+  void answer(List<Call> calls, int withheld) {
+    if (!calls.equals(word.answers) || withheld != word.withheld) {
+      say(new Word(word.offer, word.exposureId, calls, withheld));
     }
   }
 
@@ -184,6 +189,7 @@ final class Attendance implements AutoCloseable {
         "/v1/watchers?offer=%s,%s&folder=%s"
                 .formatted(run, now.offer, URLEncoder.encode(folder, UTF_8))
             + now.exposureId.map(id -> "&exposureId=" + id).orElse("")
+            + (now.withheld == 0 ? "" : "&withheld=" + now.withheld)
             + (now.answers.isEmpty()
                 ? ""
                 : now.answers.stream()

@@ -31,6 +31,14 @@ record Ballot(Map<ExposureManifest, ExposureStamp> stamps) {
         .largest();
   }
 
+  /** How many chips the largest of the groups has that do not go with this one. */
+  int largestBeside(ExposureStamp winner) {
+    Map<ExposureManifest, ExposureStamp> others = new LinkedHashMap<>(stamps);
+    others.values().removeIf(it -> follows(it, winner));
+    Ballot rest = new Ballot(others);
+    return rest.largest().map(rest::chipsFrom).orElse(0);
+  }
+
   private Optional<ExposureStamp> largest() {
     return stamps.values().stream()
         .reduce((one, other) -> chipsFrom(other) > chipsFrom(one) ? other : one);

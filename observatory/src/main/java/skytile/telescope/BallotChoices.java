@@ -29,6 +29,12 @@ final class BallotChoices {
     return winner;
   }
 
+  /** The chips of the largest group that was not chosen. */
+  int withheld(long id) {
+    Choice choice = choices.get(id);
+    return choice == null ? 0 : choice.winner.map(choice.ballot::largestBeside).orElse(0);
+  }
+
   /** Its files are read anew. */
   void forgetChoice(long id) {
     choices.remove(id);

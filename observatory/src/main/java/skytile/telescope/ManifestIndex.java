@@ -82,7 +82,7 @@ final class ManifestIndex {
     final transient Path folder;
 
     Vanished(Path folder, String how) {
-      super(folder.toString(), null, how + "; if that is meant, restart the watcher");
+      super(folder.toString(), null, how);
       this.folder = folder;
     }
   }
@@ -111,6 +111,7 @@ final class ManifestIndex {
   private final Path folder;
   private final LongSupplier nanoTime;
   private final Mounts.Source mounts;
+  private final KnownShares shares;
   private final Map<Path, Node> nodes = new HashMap<>();
 
   /**
@@ -133,11 +134,8 @@ final class ManifestIndex {
   /** The ids whose manifests have come or changed. Its user takes them out. */
   final Set<Long> changed = new HashSet<>();
 
-  ManifestIndex(Path folder, LongSupplier nanoTime) {
-    this(folder, nanoTime, Mounts::ofSystem);
-  }
-
-  ManifestIndex(Path folder, LongSupplier nanoTime, Mounts.Source mounts) {
+  ManifestIndex(Path folder, KnownShares shares, LongSupplier nanoTime, Mounts.Source mounts) {
+    this.shares = shares;
     this.mounts = mounts;
     this.folder = FileNames.absolute(folder);
     this.nanoTime = nanoTime;
@@ -180,6 +178,19 @@ final class ManifestIndex {
     due.remove(folder);
     examine(folder, !nodes.isEmpty());
     due.stream().filter(nodes::containsKey).forEach(path -> examine(path, true));
+    shares
+        .awayAfterLook(this::placeOf, unreadable.keySet())
+        .forEach((path, how) -> unreadable.put(path, path + ": " + how));
+  }
+
+  private Optional<Mounts.Place> placeOf(Path path) {
+    return Optional.ofNullable(nodes.get(path)).flatMap(it -> it.place);
+  }
+
+  private long mountsAbove(Path path) {
+    return path.equals(folder)
+        ? 0
+        : placeOf(FileNames.folderOf(path)).map(Mounts.Place::mounts).orElse(0L);
   }
 
   /** At the first look, nothing has changed lately. */
@@ -197,6 +208,7 @@ final class ManifestIndex {
             state.filter(it -> it.version.isFolder()).isPresent()
                 ? Optional.of(mounts.now().placeOf(path))
                 : Optional.empty();
+        shares.note(path, node.place, mountsAbove(path));
         node.state = state;
         node.changedNanos = nowNanos;
         node.isCurrent = false;
@@ -235,11 +247,11 @@ final class ManifestIndex {
     // The dot has an automounter bring back a share that it had only laid aside.
     Optional<State> now = State.of(path.resolve("."));
     if (now.isEmpty() && node.place.get().isStillLinkedFrom(path)) {
-      throw new Vanished(path, "the folder that it led to is gone");
+      throw new Vanished(path, shares.explain(Mounts.LINK_GONE));
     } else if (now.isPresent()
         && !keyOf(now).equals(keyOf(node.state))
         && mounts.now().placeOf(path).isUnmountedFrom(node.place.orElseThrow())) {
-      throw new Vanished(path, "it is no longer mounted");
+      throw new Vanished(path, shares.explain(Mounts.UNMOUNTED));
     }
   }
 
@@ -342,6 +354,7 @@ final class ManifestIndex {
   private void forget(Path path) {
     Node node = nodes.remove(path);
     if (node != null) {
+      shares.note(path, Optional.empty(), 0);
       lively.remove(path);
       foldersInTurn.remove(path);
       manifestsInTurn.remove(path);

@@ -16,6 +16,9 @@ import java.util.regex.Pattern;
  * emptied, since a mount may have the device of what lies below it.
  */
 record Mounts(List<String> points) {
+  static final String LINK_GONE = "the folder that it led to is gone";
+  static final String UNMOUNTED = "it is no longer mounted";
+
   private static final Pattern ESCAPE = Pattern.compile("\\\\([0-7]{3})");
 
   interface Source {

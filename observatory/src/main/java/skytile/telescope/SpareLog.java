@@ -80,7 +80,7 @@ record SpareLog(Path file, Path log) {
     }
   }
 
-  private static void replace(Path target, String text) throws IOException {
+  static void replace(Path target, String text) throws IOException {
     Path next = target.resolveSibling(target.getFileName() + ".next");
     try {
       Files.writeString(next, text, ISO_8859_1);

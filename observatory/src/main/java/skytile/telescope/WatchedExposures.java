@@ -234,6 +234,11 @@ final class WatchedExposures {
     }
   }
 
+  /** Of the exposure that is offered, as in {@link BallotChoices#withheld}. */
+  int withheldChips() {
+    return open.map(it -> ballots.withheld(it.step.id())).orElse(0);
+  }
+
   private static Staged withTables(Staged staged, boolean isNew) throws IOException {
     try {
       if (isNew) {

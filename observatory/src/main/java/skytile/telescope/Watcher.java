@@ -99,7 +99,9 @@ public final class Watcher implements AutoCloseable {
     this.nanoTime = nanoTime;
     this.connection = connection;
     this.output = output;
-    index = new ManifestIndex(folder, nanoTime);
+    index =
+        new ManifestIndex(
+            folder, new KnownShares(folder, spareLog.orElse(log)), nanoTime, Mounts::ofSystem);
     report = new WatcherReport(folder, nanoTime, output);
     attendance = new Attendance(folder);
     exposures = new WatchedExposures(settings, attendance, report, output);
@@ -235,7 +237,7 @@ public final class Watcher implements AutoCloseable {
         answers.add(call);
       }
     }
-    attendance.answer(answers);
+    attendance.answer(answers, exposures.withheldChips());
     attendance.requireLetIn();
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,10 +22,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import skytile.world.KnownBug;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ManifestIndexTest {
   @TempDir Path dir;
+  @TempDir Path state;
   private final AtomicLong nanos = new AtomicLong();
 
   static IntStream seeds() {
@@ -48,7 +50,7 @@ class ManifestIndexTest {
   void aWholeLookFindsWhatANewWatcherWould(int seed) throws IOException {
     Random random = new Random(seed);
     Path inbox = Files.createDirectory(dir.resolve("inbox"));
-    ManifestIndex index = new ManifestIndex(inbox, nanos::get);
+    ManifestIndex index = start(inbox);
     for (int step = 1; step <= 40; step++) {
       String name = "host" + random.nextInt(4);
       Path place = inbox.resolve(name);
@@ -83,7 +85,7 @@ class ManifestIndexTest {
       }
       if (random.nextBoolean()) {
         index.lookAtAll();
-        ManifestIndex fresh = new ManifestIndex(inbox, nanos::get);
+        ManifestIndex fresh = start(inbox);
         fresh.look();
         assertThat(found(index)).as("step %s", step).isEqualTo(found(fresh));
         assertThat(index.unreadable).isEmpty();
@@ -109,7 +111,8 @@ class ManifestIndexTest {
     }
     String share = "nas:/data %s nfs rw 0 0\n".formatted(point.toString().replace(" ", "\\040"));
     AtomicReference<String> table = new AtomicReference<>(share);
-    ManifestIndex index = new ManifestIndex(inbox, nanos::get, () -> Mounts.parse(table.get()));
+    Mounts.Source mounts = () -> Mounts.parse(table.get());
+    ManifestIndex index = start(inbox, mounts);
     assertThat(seesAll(index)).isTrue();
 
     Path server = Files.move(point, dir.resolve("server"));
@@ -122,8 +125,14 @@ class ManifestIndexTest {
       assertThat(index.byId).containsOnlyKeys(1L);
     }
 
+    assertThat(seesAll(start(inbox, mounts))).as("after a restart").isFalse();
+    ManifestIndex restarted = start(inbox, mounts);
+    assertThat(seesAll(restarted)).as("after another").isFalse();
+
     Files.move(server, point, REPLACE_EXISTING);
     table.set(share);
+    assertThat(seesAll(restarted)).isTrue();
+    assertThat(restarted.byId).containsOnlyKeys(1L, 2L);
     assertThat(seesAll(index)).isTrue();
     assertThat(index.byId).containsOnlyKeys(1L, 2L);
 
@@ -138,7 +147,7 @@ class ManifestIndexTest {
     Path inbox = Files.createDirectory(dir.resolve("inbox"));
     seal(dir.resolve("share"), "e1", 1);
     Path link = Files.createSymbolicLink(inbox.resolve("raft"), dir.resolve("share"));
-    ManifestIndex index = new ManifestIndex(inbox, nanos::get);
+    ManifestIndex index = start(inbox);
     index.look();
     Files.move(dir.resolve("share"), dir.resolve("away"));
     assertThat(seesAll(index)).isFalse();
@@ -148,16 +157,40 @@ class ManifestIndexTest {
   }
 
   @Test
-  @KnownBug(value = "watcher-started-without-its-share", fails = "a restarted watcher sees all")
   void aWatcherThatIsRestartedWhileItsShareIsAwayStillMissesIt() throws IOException {
     Path inbox = Files.createDirectory(dir.resolve("inbox"));
     seal(dir.resolve("share"), "e1", 1);
     Files.createSymbolicLink(inbox.resolve("raft"), dir.resolve("share"));
-    new ManifestIndex(inbox, nanos::get).look();
+    start(inbox).look();
     Files.move(dir.resolve("share"), dir.resolve("away"));
-    assertThat(seesAll(new ManifestIndex(inbox, nanos::get)))
-        .as("a restarted watcher sees all")
-        .isFalse();
+    assertThat(seesAll(start(inbox))).as("a restarted watcher sees all").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aShareThatIsGoneForGoodIsGivenUpByDeletingItsFolderOrTheNamedFile(boolean itsFolder)
+      throws IOException {
+    Path inbox = Files.createDirectory(dir.toRealPath().resolve("inbox"));
+    Path point = Files.createDirectory(inbox.resolve("raft"));
+    start(inbox, () -> new Mounts(List.of(point.toString()))).look();
+    Mounts.Source none = () -> new Mounts(List.of());
+    ManifestIndex index = start(inbox, none);
+    assertThat(seesAll(index)).isFalse();
+
+    String named = String.valueOf(index.unreadable.get(point)).replaceAll(".*delete | and .*", "");
+    Files.delete(itsFolder ? point : Path.of(named));
+
+    assertThat(seesAll(itsFolder ? index : start(inbox, none))).isTrue();
+    assertThat(seesAll(start(inbox, none))).isTrue();
+  }
+
+  private ManifestIndex start(Path inbox) throws IOException {
+    return start(inbox, Mounts::ofSystem);
+  }
+
+  private ManifestIndex start(Path inbox, Mounts.Source mounts) throws IOException {
+    return new ManifestIndex(
+        inbox, new KnownShares(inbox, state.resolve("log")), nanos::get, mounts);
   }
 
   private static boolean seesAll(ManifestIndex index) {
@@ -175,7 +208,7 @@ class ManifestIndexTest {
     for (long id = 1; id <= 9000; id++) {
       all.put(seal(dir.resolve("host" + id % 3), "e" + id, id), id);
     }
-    ManifestIndex index = new ManifestIndex(dir, nanos::get);
+    ManifestIndex index = start(dir);
     for (int look = 0; look < 3; look++) {
       nanos.addAndGet(Duration.ofMinutes(3).toNanos());
       index.look();

@@ -30,6 +30,7 @@ import skytile.save.ledger.DeclarationService.Declare;
 import skytile.save.ledger.Skips;
 import skytile.serve.api.DeclarationKind;
 import skytile.simulation.Site.Machine;
+import skytile.world.KnownBug;
 
 /** The leader's side of a deadline, with workers that send a chip each. */
 class DeadlineSimulationTest {
@@ -186,6 +187,18 @@ class DeadlineSimulationTest {
     assertThat(second.isSaved()).isTrue();
   }
 
+  @Test
+  @KnownBug(value = "cut-off-watcher-counts-as-dead", fails = "the others' answer")
+  void aWatcherThatIsOnlyCutOffIsStillAwaitedWhenItIsHeardAgain() {
+    start(1, 2, 1);
+    attend(List.of());
+    ChipWorker others = sending(1);
+    rest(30_000);
+    attend(List.of());
+
+    assertThat(others.answer).as("the others' answer").isEmpty();
+  }
+
   /**
    * The watcher stalls with the leader, or with every node. Once it is dead, nobody waits again.
    */
@@ -270,7 +283,7 @@ class DeadlineSimulationTest {
   }
 
   private List<RollCall> attend(List<Long> answers) {
-    Attend word = new Attend(new ChipOffer(7, 0), Optional.empty(), "host:/inbox", answers);
+    Attend word = new Attend(new ChipOffer(7, 0), Optional.empty(), "host:/inbox", answers, 0);
     List<List<RollCall>> calls = new ArrayList<>();
     site.insist(it -> it.ledger().askLeader(word), it -> calls.add(it.calls()));
     await(() -> !calls.isEmpty());

@@ -255,6 +255,53 @@ class ChipManifestsEndToEndTest {
   }
 
   @Test
+  void theFewOfAWrongBandAreNotSavedWhileWatchersKeepMoreBack() throws Exception {
+    succeeds("camera", "--chips=0-9", "--deadline=600", "--at-least=3", "--dir", home);
+    Path second = Files.createDirectory(dir.resolve("second"));
+    String bands = "gggrriiirr";
+    for (int chip = 0; chip < bands.length(); chip++) {
+      Path folder = chip < 5 ? inbox : second;
+      String name = "e1-" + chip;
+      write(
+          folder,
+          name + ".csv",
+          HEADER + "1,60001,%s,%s,1,1,1\n".formatted(bands.charAt(chip), 1 + chip));
+      manifest(folder, name, "exposure 1\nchip " + chip, name + ".csv");
+    }
+    IngestOutput output = new IngestOutput(new PrintWriter(said), new PrintWriter(said));
+    try (Watcher other =
+        new Watcher(
+            second,
+            dir.resolve("log"),
+            IngestSettings.DEFAULT,
+            System::nanoTime,
+            connection,
+            output)) {
+      Await.Condition<Exception> isSaved =
+          () -> {
+            other.poll();
+            return client.status().lastSaved() == 1;
+          };
+      watchUntil(
+          "both have sent",
+          () -> isSaved.holds() || said.toString().matches("(?s)(.*is sent){2}.*"));
+      succeeds("camera", "--chips=0-9", "--deadline=0.1", "--at-least=3", "--dir", home);
+      watchUntil(
+          "it is held",
+          () ->
+              isSaved.holds()
+                  || client.status().json().toString().contains("another time or band"));
+      assertThat(client.exposures(1)).isEmpty();
+
+      for (int chip : List.of(0, 1, 2, 5, 6, 7)) {
+        Files.delete((chip < 5 ? inbox : second).resolve("e1-" + chip + ".done"));
+      }
+      watchUntil("it is saved", isSaved);
+    }
+    assertThat(client.exposures(1).getFirst().missingChips()).containsExactly(0, 1, 2, 5, 6, 7);
+  }
+
+  @Test
   void aWatcherWhoseChipsAreAllSaidToBeMissingLetsTheDeadlinePass() throws Exception {
     succeeds("camera", "--chips=0-3", "--deadline=0.1", "--dir", home);
     write(inbox, "e1-d.done", "exposure 1\nchip 3\nmissing 3\nmjd 60001\nband r\nend\n");
@@ -453,6 +500,20 @@ class ChipManifestsEndToEndTest {
     sealCoverage(2, "e2-coverage-a", 0, 1, 2);
     finish(2, 0, 1, 2, 3);
     watchUntilItSays("(id 2) by chips");
+  }
+
+  @Test
+  void withoutADeadlineASecondCoverageIsStillAwaitedAndAChipMayStillBeLeftOut() throws Exception {
+    succeeds("camera", "--chips=0-3", "--coverage", "--dir", home);
+    sealCoverage(1, "e1-coverage-a", 0, 2);
+    finish(1, 0, 1, 2, 3);
+    watchUntil(
+        "the leader has it",
+        () ->
+            client.status().lastSaved() == 1 || !client.status().json().path("waiting").isEmpty());
+    sealCoverage(1, "e1-coverage-b", 3);
+    watchUntilItSays("saved 1 exposure");
+    assertThat(coveredChips()).containsExactly(0, 2, 3);
   }
 
   @Test

@@ -44,9 +44,10 @@ public final class ChipRequests {
    * @param exposureId of which it offers chips under that number, if it offers any
    * @param folder with its machine, which outlasts a restart
    * @param answers the roll calls after which it has looked, and found no more than it offers
+   * @param withheld the chips of its largest group of another time or band than its offer
    */
   public record Attend(
-      ChipOffer latest, Optional<Long> exposureId, String folder, List<Long> answers)
+      ChipOffer latest, Optional<Long> exposureId, String folder, List<Long> answers, long withheld)
       implements Request<RollCalls> {}
 
   /** This run of a watcher says nothing, but its connection is open. */

@@ -33,6 +33,9 @@ final class Gathering {
   /** A chip is expected this long after the last word of it. */
   static final Duration IN_TRANSIT = Timeouts.LATE;
 
+  /** Where the camera has no deadline. It is under the wait that the status calls a problem. */
+  private static final Duration MORE_COVERAGE = Duration.ofSeconds(5);
+
   /** Stands for the coverage among the chips that are expected. */
   private static final int WHOLE_COVERAGE = -1;
 
@@ -188,10 +191,22 @@ final class Gathering {
   /** A coverage may leave a chip out, or leave it to another, and only a deadline tells which. */
   boolean awaitsCoverage(DeclaredCamera camera) {
     return camera.coverage()
-        && (!present().stream().allMatch(piles.sum().covered()::get)
-            || (camera.deadline().isPresent()
-                && mayGoShort(camera)
-                && !piles.withoutCoverage().isEmpty()));
+        && (!hasSomeCoverage() || (mayGoShort(camera) && !piles.withoutCoverage().isEmpty()));
+  }
+
+  private boolean hasSomeCoverage() {
+    return present().stream().allMatch(piles.sum().covered()::get);
+  }
+
+  /** The camera's. Without one, it gives up nothing but more coverage. */
+  Optional<Duration> deadline(DeclaredCamera camera) {
+    return camera
+        .deadline()
+        .or(() -> Optional.of(MORE_COVERAGE).filter(_ -> lacksOnlyOutlines(camera)));
+  }
+
+  private boolean lacksOnlyOutlines(DeclaredCamera camera) {
+    return camera.coverage() && awaited(camera).isEmpty() && hasSomeCoverage();
   }
 
   private BitSet present() {
@@ -255,7 +270,7 @@ final class Gathering {
   boolean mayGoShort(DeclaredCamera camera) {
     BitSet counted = camera.chipSet();
     counted.and(present());
-    return !isResend() && counted.cardinality() >= camera.atLeast();
+    return !isResend() && (counted.cardinality() >= camera.atLeast() || lacksOnlyOutlines(camera));
   }
 
   private static long later(long oneNanos, long otherNanos) {

@@ -296,7 +296,7 @@ final class Gatherings {
         Chips.format(one.chips.awaited(now)),
         one.chips.awaitsCoverage(now),
         one.chips.sinceNews(loop.nanoTime()).toMillis() / 1e3,
-        now.deadline().flatMap(limit -> whatHolds(one, now, limit)));
+        one.chips.deadline(now).flatMap(limit -> whatHolds(one, now, limit)));
   }
 
   private Optional<String> whatHolds(Open one, DeclaredCamera now, Duration limit) {
@@ -306,11 +306,22 @@ final class Gatherings {
     } else if (!folders.isEmpty()) {
       return Optional.of(
           "the watcher of %s has not said that it has no more".formatted(folders.getFirst()));
+    } else if (mayBeOutnumbered(one, limit)) {
+      return Optional.of(
+          "more chips than these may be of another time or band; see what the watchers do not"
+              + " send");
     } else if (one.chips.quietFor(loop.nanoTime()).isNegative()) {
       return Optional.of("a sender has more on its way");
     }
     return Optional.of("it has too few chips, or is a resend")
         .filter(_ -> !one.chips.mayGoShort(now));
+  }
+
+  /** The largest group may be split among watchers, and be the smaller at each. */
+  private boolean mayBeOutnumbered(Open one, Duration limit) {
+    int rival = one.rivals().stream().mapToInt(Open::votes).max().orElse(0);
+    long withheld = watchers.withheldOf(one.id(), limit);
+    return withheld > 0 && withheld + rival > one.votes();
   }
 
   /** An offer of plainly another time or band is faulty, and holds nothing up. */
@@ -408,14 +419,14 @@ final class Gatherings {
 
   /** The largest of an id's gatherings moves their deadline on. */
   private boolean isPastDeadline(Open one, DeclaredCamera now) {
-    if (now.deadline().isEmpty()) {
-      deadlines.remove(one.id());
+    if (!one.isLargest()) {
       return false;
-    } else if (!one.isLargest()) {
+    } else if (one.chips.deadline(now).isEmpty()) {
+      deadlines.remove(one.id());
       return false;
     }
     long nowNanos = loop.nanoTime();
-    Duration limit = now.deadline().orElseThrow();
+    Duration limit = one.chips.deadline(now).orElseThrow();
     Duration quiet =
         one.rivals().stream()
             .filter(it -> !isOutvotedBy(one, it, now))
@@ -430,7 +441,8 @@ final class Gatherings {
       loop.execute(watch::signal);
     }
     return callFor(one.id()).filter(it -> one.awaitedNanos - it.nanos() > 0).isPresent()
-        && awaitedWatchers(one, limit).isEmpty();
+        && awaitedWatchers(one, limit).isEmpty()
+        && !mayBeOutnumbered(one, limit);
   }
 
   /** One sender with a wrong time must not have the others refused, so most chips decide. */

@@ -32,6 +32,7 @@ final class Watchers {
     long offer;
     Optional<Long> exposureId = Optional.empty();
     List<Long> answers = List.of();
+    long withheld;
   }
 
   private final Scheduler loop;
@@ -53,6 +54,7 @@ final class Watchers {
       own.offer = word.latest().number();
       own.exposureId = word.exposureId();
       own.answers = word.answers();
+      own.withheld = word.withheld();
     }
     known.putLast(word.latest().watcher(), own);
     known
@@ -97,6 +99,15 @@ final class Watchers {
         .map(it -> new LiveWatcher(it.getKey(), it.getValue().folder))
         .sorted(Comparator.comparingLong(LiveWatcher::watcher))
         .toList();
+  }
+
+  /** Each offers one group of an exposure's chips. At most so many of another are kept back. */
+  long withheldOf(long exposureId, Duration deadline) {
+    return alive(deadline)
+        .map(Map.Entry::getValue)
+        .filter(it -> it.exposureId.equals(Optional.of(exposureId)))
+        .mapToLong(it -> it.withheld)
+        .sum();
   }
 
   private Stream<Map.Entry<Long, Known>> alive(Duration deadline) {

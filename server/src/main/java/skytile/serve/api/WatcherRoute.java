@@ -54,7 +54,7 @@ final class WatcherRoute {
 
   static Route of(ClusterLedger ledger) {
     return Route.of("POST", "/v1/watchers", new WatcherRoute(ledger)::attend)
-        .taking("offer", "exposureId", "folder", "answers")
+        .taking("offer", "exposureId", "folder", "answers", "withheld")
         .needing(Route.Access.INGEST);
   }
 
@@ -69,7 +69,8 @@ final class WatcherRoute {
             offerIn(query).orElseThrow(() -> Query.missing("offer")),
             query.whole("exposureId", 1, Ids.MAX_EXPOSURE),
             folder,
-            query.text("answers").map(list -> numbers("answers", list)).orElse(List.of()));
+            query.text("answers").map(list -> numbers("answers", list)).orElse(List.of()),
+            query.whole("withheld", 0, Integer.MAX_VALUE).orElse(0L));
     if (ledger.map().filter(it -> !it.has(FeatureLevel.CORRECTIONS)).isPresent()) {
       throw new HttpError(404, "watchers have no say until every node runs release 5.1");
     }
