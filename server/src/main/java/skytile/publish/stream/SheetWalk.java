@@ -286,7 +286,7 @@ final class SheetWalk implements Requester {
     var filter = coming.isDone() ? null : wanted.indexed();
     return coming.thenApply(
         sheet -> {
-          SheetHits hits = stored.of(outline.key(index), sheet);
+          SheetHits hits = stored.of(outline.key(index), sheet, asker.isLive());
           if (sheet.hasHeads() && outline.span().isCommon() && !asker.isReplay()) {
             stored.sift(hits, sheet, filter);
             if (index == 0) {

@@ -50,9 +50,46 @@ final class StoredHits {
     }
   }
 
-  private static final class Contents {
+  /** The oldest first. */
+  private static final class Lane {
     final SequencedMap<Sheet.Key, Kept> bySheet = new LinkedHashMap<>();
     long bytes;
+
+    void put(Kept kept) {
+      bySheet.put(kept.hits.key(), kept);
+      bytes += kept.bytes;
+    }
+
+    void remove(Sheet.Key key) {
+      Kept old = bySheet.remove(key);
+      bytes -= old == null ? 0 : old.bytes;
+    }
+  }
+
+  /** What was loaded for live streams lies apart, so that no quick replay pushes it out. */
+  private record Contents(Lane live, Lane late) {
+    Contents() {
+      this(new Lane(), new Lane());
+    }
+
+    Lane laneOf(Sheet.Key key) {
+      return live.bySheet.containsKey(key) ? live : late;
+    }
+
+    @Nullable Kept find(Sheet.Key key) {
+      return laneOf(key).bySheet.get(key);
+    }
+
+    /** Each may take what the other leaves of its half. */
+    void trim(long mostBytes) {
+      while (live.bytes + late.bytes > mostBytes) {
+        Lane larger = live.bytes > late.bytes ? live : late;
+        if (larger.bySheet.size() <= LEAST_SHEETS) {
+          return;
+        }
+        larger.remove(larger.bySheet.firstEntry().getKey());
+      }
+    }
   }
 
   private final FilterIndex filters = new FilterIndex();
@@ -85,7 +122,7 @@ final class StoredHits {
   }
 
   synchronized @Nullable SheetHits find(Sheet.Key key) {
-    Kept kept = contents.get().bySheet.get(key);
+    Kept kept = contents.get().find(key);
     return kept == null ? null : kept.hits;
   }
 
@@ -95,11 +132,11 @@ final class StoredHits {
   }
 
   /** Those of a sheet, which are empty if none were stored. */
-  SheetHits of(Sheet.Key key, Sheet sheet) {
+  SheetHits of(Sheet.Key key, Sheet sheet, boolean isLive) {
     SheetHits known = find(key);
     return known != null && (known.isMeasured() || !sheet.hasHeads())
         ? known
-        : add(new SheetHits(key, sheet, chunkBytes));
+        : add(new SheetHits(key, sheet, chunkBytes), isLive);
   }
 
   /** Whether nobody has come to these hits before. */
@@ -167,14 +204,14 @@ final class StoredHits {
     return kept != null && ++kept.scans % SCANS_A_SIFT == 0;
   }
 
-  private synchronized SheetHits add(SheetHits fresh) {
+  private synchronized SheetHits add(SheetHits fresh, boolean isLive) {
     Contents held = contents.get();
-    Kept rival = held.bySheet.get(fresh.key());
+    Kept rival = held.find(fresh.key());
     if (rival != null && (rival.hits.isMeasured() || !fresh.isMeasured())) {
       return rival.hits;
     }
-    held.bytes -= rival == null ? 0 : rival.bytes;
-    held.bySheet.put(fresh.key(), new Kept(fresh));
+    held.laneOf(fresh.key()).remove(fresh.key());
+    (isLive ? held.live : held.late).put(new Kept(fresh));
     grow(fresh, fresh.emptyBytes());
     return fresh;
   }
@@ -184,15 +221,13 @@ final class StoredHits {
     Kept kept = keptOf(hits);
     if (kept != null) {
       kept.bytes += moreBytes;
-      held.bytes += moreBytes;
+      held.laneOf(hits.key()).bytes += moreBytes;
     }
-    while (held.bytes > mostBytes && held.bySheet.size() > LEAST_SHEETS) {
-      held.bytes -= held.bySheet.pollFirstEntry().getValue().bytes;
-    }
+    held.trim(mostBytes);
   }
 
   private @Nullable Kept keptOf(SheetHits hits) {
-    Kept kept = contents.get().bySheet.get(hits.key());
+    Kept kept = contents.get().find(hits.key());
     return kept != null && kept.hits.equals(hits) ? kept : null;
   }
 }
