@@ -17,13 +17,16 @@ final class RecentPages {
   }
 
   /** Whether it has all from the first up to, but not including, the end. */
-  synchronized boolean has(int first, int end) {
+  boolean has(int first, int end) {
     long now = nanoTime.getAsLong();
-    if (now - sinceNanos >= KEPT_NANOS) {
-      sinceNanos = now;
-      pages.clear();
+    // The readers of all shards meet here for a flush file, so it looks at these pages only.
+    synchronized (this) {
+      if (now - sinceNanos >= KEPT_NANOS) {
+        sinceNanos = now;
+        pages.clear();
+      }
+      return pages.get(first, end).cardinality() == end - first;
     }
-    return pages.nextClearBit(first) >= end;
   }
 
   synchronized void add(int first, int end) {

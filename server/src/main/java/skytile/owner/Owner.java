@@ -171,17 +171,7 @@ final class Owner {
         states[at] = null;
       }
     }
-    return new ObjectState.Keeper() {
-      @Override
-      public boolean wants(long objectId, int detections) {
-        return hot.wants(objectId, detections);
-      }
-
-      @Override
-      public void take(ObjectState state) {
-        states[Arrays.binarySearch(objects, state.objectId())] = state;
-      }
-    };
+    return hot.keeper(state -> states[Arrays.binarySearch(objects, state.objectId())] = state);
   }
 
   private Alerts walk(Reading reading, AlertKeys rows, ObjectState.@Nullable Keeper keeper) {

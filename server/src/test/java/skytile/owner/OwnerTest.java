@@ -216,6 +216,19 @@ class OwnerTest {
   }
 
   @Test
+  void statesInSeveralStripesFillTheBudgetAndKeepWithinIt() {
+    StaredShard shard = aged(8000, 62);
+    HotObjects hot = new HotObjects(6 << 20, () -> nowNanos);
+    owner(hot);
+    for (long exposure = 59; exposure <= 62; exposure++) {
+      AlertKeys rows = shard.alerts(exposure, exposure);
+      assertWalked(owner.heads(0, reading(shard, 3), rows), reading(shard, 3), rows);
+      assertThat(hot.bytes()).isBetween(5L << 20, 6L << 20);
+    }
+    assertThat(heads("state")).isGreaterThan(8000);
+  }
+
+  @Test
   void idleObjectsGiveWayToAFieldThatComesBack() {
     StaredShard shard = aged(100, 70);
     owner(new HotObjects(60_000, () -> nowNanos));
