@@ -57,10 +57,7 @@ public final class NodeJvm {
                 "-Xms" + memoryMib / 2 + "m",
                 "-XX:MaxDirectMemorySize=" + memoryMib * 3 / 8 + "m",
                 "-XX:+UseG1GC",
-                // In small regions, each large array would start a marking cycle.
-                "-XX:G1HeapRegionSize="
-                    + Math.clamp(Integer.highestOneBit(memoryMib / 256), 1, 32)
-                    + "m",
+                "-XX:G1HeapRegionSize=" + regionMib(memoryMib) + "m",
                 "-XX:MaxTenuringThreshold=2", // what outlives a request is cached for long
                 "-XX:G1ReservePercent=20", // or full caches leave no room to copy into
                 // Or a crowded exposure's large arrays take that room, and all is then compacted.
@@ -90,6 +87,16 @@ public final class NodeJvm {
       all.addAll(List.of("-XX:+AlwaysPreTouch", "-D" + NodeMain.CLAIM_MEMORY + "=true"));
     }
     return all;
+  }
+
+  /**
+   * An array of over half a region is never copied, and is freed as soon as it is dead. That suits
+   * a crowded exposure's columns. But each may start a marking cycle, so buffers of a megabyte or
+   * so must stay below that. See journal/a-row-beside-release-4.md.
+   */
+  private static int regionMib(int memoryMib) {
+    int most = Math.clamp(Integer.highestOneBit(memoryMib / 1024), 4, 32);
+    return Math.clamp(Integer.highestOneBit(memoryMib / 256), 1, most);
   }
 
   /**
