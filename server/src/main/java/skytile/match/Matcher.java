@@ -5,8 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import skytile.association.Association;
@@ -107,6 +110,7 @@ public final class Matcher {
     private final Optional<ReadyField> field;
     private final Additions.Entry entry;
     private final CompletableFuture<MatchOutcome> answer = new CompletableFuture<>();
+    private final Queue<CompletableFuture<Void>> steps = new ConcurrentLinkedQueue<>();
 
     Run(MatchBatch batch, Requester requester, boolean isTimed, Optional<ReadyField> field) {
       this.batch = batch;
@@ -136,7 +140,18 @@ public final class Matcher {
       return BulkWork.decide(
           exposures.stream().mapToLong(Exposure::size).sum(),
           this::work,
-          () -> requester.awaits(world.loop(), rule(prepare(exposures))).thenAccept(this::finish));
+          () -> {
+            var ruled =
+                requester.awaits(world.loop(), rule(prepare(exposures))).thenAccept(this::finish);
+            Futures.listen(ruled, _ -> {}, this::fail);
+            return ruled.exceptionallyCompose(_ -> stepsEnded());
+          });
+    }
+
+    /** A step cannot be stopped, and holds its memory though the batch has been given up. */
+    private CompletableFuture<Void> stepsEnded() {
+      CompletableFuture<Void> step = steps.poll();
+      return step == null ? completedFuture(null) : step.thenCompose(_ -> stepsEnded());
     }
 
     private List<Association> prepare(List<Exposure> exposures) {
@@ -175,12 +190,25 @@ public final class Matcher {
                 (sum, added) -> all.plus(sum, added.unpacked()),
                 this::work);
       }
-      return lastAdditions(reach)
-          .apply(
-              known.thenApply(sum -> last -> all.judge(all.plus(sum, last.unpacked()))),
+      Speculation<PackedObjects> last = lastAdditions(reach);
+      return known.thenCompose(sum -> judgeAfter(last, all, sum));
+    }
+
+    /**
+     * A second attempt needs the objects as they were before the first, and begins while the first
+     * one's verdicts are held. Where there is no room for that, each step lets go of the last
+     * one's.
+     */
+    private CompletableFuture<Ruling> judgeAfter(
+        Speculation<PackedObjects> last, ExposureBatch all, KnownObjects sum) {
+      Function<PackedObjects, KnownObjects> plus = added -> all.plus(sum, added.unpacked());
+      return proposals.roomFor(all).allowsTwoAttempts(sum.size())
+          ? last.apply(
+              plus.andThen(all::judge),
               entry.guessWanted,
               (Ruling early) -> entry.guess.complete(early.added()),
-              this::work);
+              this::work)
+          : last.truth().thenApplyAsync(plus, this::work).thenApplyAsync(all::judge, this::work);
     }
 
     private Speculation<PackedObjects> lastAdditions(SearchArea reach) {
@@ -237,7 +265,9 @@ public final class Matcher {
     }
 
     private void work(Runnable step) {
-      mustEndInTime(CompletableFuture.runAsync(step, world.workers()));
+      CompletableFuture<Void> done = CompletableFuture.runAsync(step, world.workers());
+      steps.add(done);
+      mustEndInTime(done);
     }
 
     /**

@@ -47,6 +47,11 @@ public final class NearbyObjects {
           (heapBytes / 5 * 4 - detections * BYTES_A_DETECTION) / BYTES_AN_OBJECT,
           detections);
     }
+
+    /** Whether it can hold so many objects, and two sets of verdicts on copies of them. */
+    boolean allowsTwoAttempts(int objects) {
+      return 3L * objects + detections * BYTES_A_DETECTION / BYTES_AN_OBJECT <= whole;
+    }
   }
 
   /** Only a node with more memory could decide the batch. */

@@ -43,8 +43,12 @@ public final class Proposals {
             batch.needsRelease5(),
             workers,
             (patches, limit) -> propose(patches, asOf, limit, rows, requester),
-            NearbyObjects.Room.at(memoryMib, rows))
+            roomFor(batch))
         .read(batch.patches());
+  }
+
+  NearbyObjects.Room roomFor(ExposureBatch batch) {
+    return NearbyObjects.Room.at(memoryMib, batch.detections());
   }
 
   /**

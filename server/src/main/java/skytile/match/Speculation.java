@@ -27,28 +27,21 @@ record Speculation<V>(
    * @param onEarly is given each result that was worked out before the true value came
    */
   <R> CompletableFuture<R> apply(
-      CompletableFuture<Function<V, R>> function,
-      CompletableFuture<?> hurry,
-      Consumer<R> onEarly,
-      Executor workers) {
-    return function.thenCompose(
-        ready -> {
-          Function<V, Attempt<V, R>> attempt =
-              argument -> {
-                boolean isEarly = !truth.isDone();
-                R result = ready.apply(argument);
-                if (isEarly) {
-                  onEarly.accept(result);
-                }
-                return new Attempt<>(argument, result);
-              };
-          return CompletableFuture.anyOf(hurry, guess, truth)
-              .thenApplyAsync(_ -> attempt.apply(best()), workers)
-              .thenCompose(
-                  last -> revised(last, CompletableFuture.anyOf(guess, truth), attempt, workers))
-              .thenCompose(last -> revised(last, truth, attempt, workers))
-              .thenApply(Attempt::result);
-        });
+      Function<V, R> function, CompletableFuture<?> hurry, Consumer<R> onEarly, Executor workers) {
+    Function<V, Attempt<V, R>> attempt =
+        argument -> {
+          boolean isEarly = !truth.isDone();
+          R result = function.apply(argument);
+          if (isEarly) {
+            onEarly.accept(result);
+          }
+          return new Attempt<>(argument, result);
+        };
+    return CompletableFuture.anyOf(hurry, guess, truth)
+        .thenApplyAsync(_ -> attempt.apply(best()), workers)
+        .thenCompose(last -> revised(last, CompletableFuture.anyOf(guess, truth), attempt, workers))
+        .thenCompose(last -> revised(last, truth, attempt, workers))
+        .thenApply(Attempt::result);
   }
 
   private <R> CompletableFuture<Attempt<V, R>> revised(

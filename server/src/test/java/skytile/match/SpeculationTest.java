@@ -89,7 +89,7 @@ class SpeculationTest {
     Story(int guess, int truth) {
       this.guess = guess;
       this.truth = truth;
-      result = value.apply(function, hurry, early::add, tasks::add);
+      result = function.thenCompose(ready -> value.apply(ready, hurry, early::add, tasks::add));
     }
 
     Story play(List<Event> events) {
