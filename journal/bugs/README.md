@@ -6,18 +6,14 @@ Each file says how a bug was found, its cause, its fix and its test. [Some cause
 
 These are [the known issues](../../README.md#known-issues).
 
-- [watcher-started-without-its-share](watcher-started-without-its-share.md)
 - [cut-off-watcher-counts-as-dead](cut-off-watcher-counts-as-dead.md)
 - [plain-contradictions-still-pass](plain-contradictions-still-pass.md)
 - [javascript-client-commits-past-the-end](javascript-client-commits-past-the-end.md)
 - [old-mirror-gives-a-timeline-other-offsets](old-mirror-gives-a-timeline-other-offsets.md)
 - [stranger-moves-an-anonymous-group](stranger-moves-an-anonymous-group.md)
-- [pattern-subscriptions-stop-coordinators](pattern-subscriptions-stop-coordinators.md)
-- [overload-lowers-the-rate](overload-lowers-the-rate.md)
 - [backlog-reaches-many-subscribers-late](backlog-reaches-many-subscribers-late.md)
 - [stock-consumer-waits-for-a-frozen-node](stock-consumer-waits-for-a-frozen-node.md)
 - [fetch-that-outlasts-its-timeout-never-ends](fetch-that-outlasts-its-timeout-never-ends.md)
-- [lost-nodes-readers-all-move-to-the-next](lost-nodes-readers-all-move-to-the-next.md)
 - [flooding-group-delays-the-others](flooding-group-delays-the-others.md)
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)
 - [replica-slow-for-another-cause](replica-slow-for-another-cause.md)
@@ -26,7 +22,6 @@ These are [the known issues](../../README.md#known-issues).
 - [sound-backup-refused-after-topics-are-remade](sound-backup-refused-after-topics-are-remade.md)
 - [old-mirror-refuses-a-pinned-digest](old-mirror-refuses-a-pinned-digest.md)
 - [latest-schema-cannot-read-old-alerts](latest-schema-cannot-read-old-alerts.md)
-- [healing-nodes-are-not-reachable](healing-nodes-are-not-reachable.md)
 - [late-exposure-hides-tonights-outbursts](late-exposure-hides-tonights-outbursts.md)
 - [catalog-of-5.0-cannot-be-added-again](catalog-of-5.0-cannot-be-added-again.md)
 - [schema-text-gives-the-old-rise-rate](schema-text-gives-the-old-rise-rate.md)
