@@ -57,9 +57,9 @@ A check of the release waited 118 and 136 s, where 4.1.0 took 16 to 19. We ran t
 | the longest wait, s | 4 cores | 2 cores | 1 core |
 | --- | --- | --- | --- |
 | 4.1.0 | 16 | 17 | 133 |
-| 5.0.0 | 15 | 35 | 132 |
+| 5.0.0 | 15 | 35, 33 | 132 |
 | with no rests in a short copy, and a quicker first JVM | | | 145, 139 |
-| and a cache of the mirror's classes | | 15 | 131, 129 |
+| and a cache of the mirror's classes | | 15, 15 | 131, 129 |
 
 **Cause.** The script starts one mirror 10 s before it kills the other. So a start and two copies must fit into 10 s, and each miss costs 20 s more. Both releases only just fit, and 5.0.0 starts about 0.3 s later. This is a miss of 5.0.0 on two cores:
 
