@@ -76,13 +76,16 @@ Trying the largest exposures found [a bug](bugs/backlog-of-largest-exposures-end
 
 ## What stands in the way
 
-These ran in turn, while the whole test suite shared the cores: `bench rate --shape 3x2 --exposures 16`, in core-µs a row.
+These ran in turn, with a new seed for each round: `bench rate --shape 3x2 --exposures 16`, in core-µs a row from the nodes' own processor times. The whole test suite shared the cores, at least in the first round.
+Only that round's run of the new build was checked, with one exposure verified.
 
-| 4.1.0 | 5.0.0 | now |
-| --- | --- | --- |
-| 13.9 | 14.7 | 12.1 |
+| round | 4.1.0 | 5.0.0 | now | walks for 6.4 million alerts: 5.0.0; now |
+| --- | --- | --- | --- | --- |
+| 1 | 13.9 | 14.7 | 12.1 | 8.2; 6.5 million |
+| 2 | 10.3 | 14.5 | 11.7 | 8.1; 6.4 |
+| 3 | 9.4 | 14.9 | 12.0 | 8.6; 6.4 |
 
-With the threads of 3x8 on eight shared cores, one run of 4.1.0 took 13.8, and ours took 12.6 to 16.4. So at that shape we are likely still the dearer.
+So a row costs about a fifth less than in 5.0.0. **The aim of 4.1.0's cost is missed,** by 13 and 28% in the calmer rounds.
 
 Release 5 does all that 4.1.0 does for a row. Beside that it packs, stores, cuts and unpacks a head, which takes about 7%, and reads the history a second time, which takes 10 to 13%.
 No frame of the store or the formulas has over 2% by itself, but for the kernel's copies of what is read.
