@@ -132,6 +132,12 @@ final class BlockSpool {
       waitingBytes += block.weight;
     } else {
       block.leaveMemory();
+      noteLoss(block, now);
+    }
+  }
+
+  private void noteLoss(SpooledBlock block, Demand now) {
+    if (demandOf(block, now) == Level.SOON) {
       files.noteRefusal();
     }
   }
@@ -157,7 +163,8 @@ final class BlockSpool {
     } finally {
       rows.forEach(SlabRanges::release);
       if (!all.stream().allMatch(SpooledBlock::isInFile)) {
-        files.noteRefusal();
+        Demand now = demand.get();
+        all.forEach(it -> noteLoss(it, now));
       }
       synchronized (this) {
         free(all);

@@ -128,7 +128,7 @@ public final class SpoolFiles {
     return bytes;
   }
 
-  /** Whether blocks that were meant for a file have just gone without one. */
+  /** Whether blocks that a reader will soon want have just gone without one. */
   public boolean hasJustRefused() {
     return !loop.hasPassed(TRIM_PERIOD, refusedNanos);
   }

@@ -140,7 +140,7 @@ class BlockSpoolTest {
     List<Given> first = addMany(spool, 2, false);
     addMany(spool, 3, false);
     assertThat(first.subList(0, 20)).allMatch(it -> read(it, 1));
-    assertThat(files.hasJustRefused()).isTrue();
+    assertThat(files.hasJustRefused()).as("for one who may never read").isFalse();
 
     rearmost = 4;
     List<Given> later = addMany(spool, 4, false);

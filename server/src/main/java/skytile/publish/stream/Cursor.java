@@ -150,7 +150,7 @@ final class Cursor {
           position = to;
           hasEnded = false;
           awaited = null;
-          progress.withoutRoom.stop();
+          progress.noteRoom();
           startAgain();
           stream.completeBefore(to.exposureId());
           step();
@@ -232,6 +232,7 @@ final class Cursor {
       awaitRoom();
       return false;
     }
+    progress.noteRoom();
     boolean hasOrdered = mayOrder() && orderNext();
     Parcel parcel = parcels.peek();
     return (parcel != null && advance(parcel, hasOrdered)) || hasOrdered;
@@ -406,6 +407,9 @@ final class Cursor {
       return subscriber.take(chunk, from, Math.min(to, nextLong));
     }
     subscriber.take(chunk.longAlert(from));
+    if (!subscriber.room().isDone()) {
+      progress.paging.start();
+    }
     return from + 1;
   }
 
@@ -473,7 +477,7 @@ final class Cursor {
     await(
         subscriber.room(),
         () -> {
-          progress.withoutRoom.stop();
+          progress.noteRoom();
           if (stream.nanoTime() - sinceNanos >= OpenStream.SLOW_NANOS) {
             shrinkWindow();
           }

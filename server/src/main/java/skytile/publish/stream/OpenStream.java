@@ -278,7 +278,7 @@ public final class OpenStream {
 
   /** Notes where its cursor is, which tells whether it keeps up. */
   void advanceTo(long exposureId) {
-    lag.reach(exposureId, streams.rear().exposureId(), nanoTime());
+    lag.reach(exposureId, streams.rear().exposureId(streams.lastPublished()), nanoTime());
     boolean isLive = isLive();
     countAsLive(isLive);
     if (isLive) {

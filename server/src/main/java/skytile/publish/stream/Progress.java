@@ -16,6 +16,9 @@ final class Progress implements Rear.Member {
   /** It runs while a step is due or under way. */
   final Stopwatch stepping;
 
+  /** It runs while a long alert is sent page by page, which no block would hasten. */
+  final Stopwatch paging;
+
   private final OpenStream stream;
   private final Subscriber subscriber;
   private final RowFinder finder;
@@ -31,6 +34,7 @@ final class Progress implements Rear.Member {
     this.subscriber = subscriber;
     this.finder = finder;
     withoutRoom = new Stopwatch(stream::nanoTime);
+    paging = new Stopwatch(stream::nanoTime);
     stepping = new Stopwatch(stream::nanoTime);
     promptness = new Promptness(stream.nanoTime());
     needed = stream.start().position();
@@ -51,6 +55,11 @@ final class Progress implements Rear.Member {
     }
   }
 
+  void noteRoom() {
+    withoutRoom.stop();
+    paging.stop();
+  }
+
   boolean hasLongHadNoRoom() {
     return withoutRoom.lapNanos() > STOPPED.toNanos();
   }
@@ -62,11 +71,18 @@ final class Progress implements Rear.Member {
 
   /** A filter's steps are its own affair, since it or its client's others may be dear to run. */
   @Override
-  public boolean waitsForTheNode(long nowNanos) {
+  public long owedNanos(long nowNanos) {
     long ownNanos =
         subscriber.readerNanos().orElseGet(withoutRoom::nanos)
+            + paging.nanos()
             + (stream.selection().filter().isPresent() ? stepping.nanos() : 0);
-    return promptness.isPrompt(nowNanos, ownNanos) && !isOver && stream.isLive();
+    long owedNanos = promptness.owedNanos(nowNanos, ownNanos);
+    return !isOver && stream.isLive() ? owedNanos : Long.MAX_VALUE;
+  }
+
+  @Override
+  public boolean goesOnTo(long exposureId) {
+    return exposureId <= stream.start().until();
   }
 
   @Override

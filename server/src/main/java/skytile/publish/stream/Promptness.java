@@ -9,6 +9,7 @@ import java.time.Duration;
  * thread at a time may use it.
  */
 final class Promptness {
+  /** A stream is prompt while it owes less. */
   static final long GRACE_NANOS = Duration.ofMillis(500).toNanos();
 
   private static final long MOST_OWED_NANOS = 2 * GRACE_NANOS;
@@ -24,12 +25,12 @@ final class Promptness {
   }
 
   /** Takes for how long the reader has kept the stream waiting, in all. */
-  boolean isPrompt(long nowNanos, long readerNanos) {
+  long owedNanos(long nowNanos, long readerNanos) {
     long waited = readerNanos - lastReaderNanos;
     long other = nowNanos - lastNanos - waited;
     owedNanos = Math.clamp(owedNanos + waited - other, 0, MOST_OWED_NANOS);
     lastNanos = nowNanos;
     lastReaderNanos = readerNanos;
-    return owedNanos < GRACE_NANOS;
+    return owedNanos;
   }
 }

@@ -35,6 +35,9 @@ final class Rear {
   /** Lags are judged in seconds, so this is often enough while no blocks are built. */
   private static final Duration IDLE_PERIOD = Duration.ofMillis(250);
 
+  /** No shortage of cores keeps a stream from its next block for so long, but a hung read may. */
+  private static final Duration STUCK = Duration.ofSeconds(10);
+
   /** A stream waits until it may go this part of the way, or filters would send row by row. */
   private static final int STEPS_A_WINDOW = 3;
 
@@ -49,8 +52,11 @@ final class Rear {
     /** It needs no alert before this. */
     StreamPoint needsFrom();
 
-    /** Whether only the node keeps it waiting. It is asked by one thread at a time. */
-    boolean waitsForTheNode(long nowNanos);
+    /** As in {@link Promptness}, or more if it does not count. One thread at a time may ask. */
+    long owedNanos(long nowNanos);
+
+    /** Whether its range reaches an exposure. */
+    boolean goesOnTo(long exposureId);
 
     /** The part of its last sheet that it took. */
     double share();
@@ -62,7 +68,29 @@ final class Rear {
     void wake();
   }
 
-  private record Hindmost(Member member, StreamPoint at) {}
+  private record Placed(Member member, StreamPoint at, long owedNanos) {
+    boolean isStalledSince(@Nullable Placed before) {
+      return before != null
+          && member.equals(before.member)
+          && at.equals(before.at)
+          && owedNanos > before.owedNanos;
+    }
+  }
+
+  /** Some prompt streams. */
+  private static final class Crowd {
+    private @Nullable Placed least;
+    private double copies;
+
+    void add(Placed one) {
+      copies += one.member.share();
+      least = least == null || one.at.compareTo(least.at) < 0 ? one : least;
+    }
+
+    @Nullable Placed hindmost() {
+      return copies <= MOST_COPIES ? least : null;
+    }
+  }
 
   private record Hold(StreamPoint from, StreamPoint through) {}
 
@@ -80,21 +108,30 @@ final class Rear {
   private volatile StreamPoint position = StreamPoint.startOf(0);
   private volatile long foundNanos;
 
+  /** When the hindmost stream last moved, or held nobody. */
+  private long movedNanos;
+
   /** Null if no stream was prompt when it last looked, or too many were. */
-  private @Nullable Hindmost hindmost;
+  private volatile @Nullable Placed hindmost;
 
   /** Null while all that is known fits. */
   private @Nullable StreamPoint horizon;
 
-  /** Whether prompt streams are catching up, and the spool has failed to keep blocks for them. */
-  private boolean isAwaited;
+  /** A prompt stream that is catching up, once the spool has failed to keep blocks for it. */
+  private @Nullable Member awaited;
+
+  /** For how long others have been held by a hindmost stream whose reader stood still. */
+  private long wastedNanos;
+
+  /** That is taken from every stream's grace, or a row of stalling readers would each have it. */
+  private final Promptness waste;
 
   private boolean willPoll;
 
   /**
    * Makes one.
    *
-   * @param isSpoolLosing whether the spool has just dropped blocks that somebody still wants
+   * @param isSpoolLosing whether the spool has just dropped blocks that a reader will soon want
    */
   Rear(
       Scheduler loop,
@@ -107,6 +144,7 @@ final class Rear {
     this.lastPublished = lastPublished;
     this.isSpoolLosing = isSpoolLosing;
     this.windowBytes = windowBytes;
+    waste = new Promptness(loop.nanoTime());
     foundNanos = loop.nanoTime() - IDLE_PERIOD.toNanos();
   }
 
@@ -121,9 +159,9 @@ final class Rear {
   }
 
   /** The exposure that the node has got to, which is the newest unless it is late. */
-  long exposureId() {
+  long exposureId(long newest) {
     findIfOlderThan(IDLE_PERIOD);
-    return Math.min(position.exposureId(), lastPublished.getAsLong());
+    return hindmost == null ? newest : Math.min(position.exposureId(), newest);
   }
 
   /**
@@ -131,11 +169,10 @@ final class Rear {
    * that it wants next, it is woken once it may go on.
    */
   synchronized int limit(SheetHits sheet, int next, Member member) {
-    StreamPoint wanted =
-        StreamPoint.at(sheet.keys(), sheet.lastRowWithin(next, windowBytes / STEPS_A_WINDOW));
+    int last = sheet.lastRowWithin(next, windowBytes / STEPS_A_WINDOW);
     note(sheet);
     findIfOlderThan(PERIOD);
-    Hold hold = new Hold(StreamPoint.at(sheet.keys(), next), wanted);
+    Hold hold = new Hold(StreamPoint.at(sheet.keys(), next), StreamPoint.at(sheet.keys(), last));
     if (holds(member, hold) && isHindmost(member)) {
       find();
     }
@@ -144,26 +181,43 @@ final class Rear {
       pollLater();
       return next;
     }
-    return horizon == null ? sheet.keys().size() : horizon.rowIn(sheet.keys());
+    return horizon == null ? sheet.keys().size() : Math.max(last + 1, horizon.rowIn(sheet.keys()));
   }
 
   private boolean isHindmost(Member member) {
-    return hindmost != null && hindmost.member.equals(member);
+    Placed known = hindmost;
+    return known != null && known.member.equals(member);
   }
 
+  /** The horizon never holds whoever it is counted from, so somebody always goes on. */
   private boolean holds(Member member, Hold hold) {
-    return (horizon != null && hold.through.compareTo(horizon) >= 0)
-        || (isAwaited && hold.from.compareTo(position) >= 0 && member.canSpareTime());
+    Placed known = hindmost;
+    boolean isBeyond =
+        horizon != null
+            && known != null
+            && hold.through.compareTo(horizon) >= 0
+            && hold.from.compareTo(known.at) > 0;
+    return isBeyond
+        || (awaited != null && hold.from.compareTo(position) >= 0 && member.canSpareTime());
   }
 
+  /** Streams by time cut their own sheets, whose rows must not count again. */
   private void note(SheetHits sheet) {
-    StreamPoint end = sheet.endOfBlock(sheet.blocks().length - 2);
-    if (end.compareTo(position) > 0 && !blocks.containsKey(end)) {
-      for (int block = 0; block < sheet.blocks().length - 1; block++) {
-        blocks.put(sheet.endOfBlock(block), sheet.weightOfBlock(block));
+    int count = sheet.blocks().length - 1;
+    if (isNew(sheet, count - 1)) {
+      for (int block = 0; block < count; block++) {
+        if (isNew(sheet, block)) {
+          blocks.put(sheet.endOfBlock(block), sheet.weightOfBlock(block));
+        }
       }
       findHorizon();
     }
+  }
+
+  private boolean isNew(SheetHits sheet, int block) {
+    StreamPoint end = sheet.endOfBlock(block);
+    StreamPoint known = blocks.higherKey(StreamPoint.at(sheet.keys(), sheet.blocks()[block]));
+    return end.compareTo(position) > 0 && (known == null || known.compareTo(end) > 0);
   }
 
   private void findIfOlderThan(Duration age) {
@@ -177,38 +231,57 @@ final class Rear {
   }
 
   private void find() {
+    long sinceNanos = foundNanos;
     foundNanos = loop.nanoTime();
-    Hindmost least = null;
-    double copies = 0;
-    double copiesBehind = 0;
+    long graceNanos =
+        Math.max(
+            PERIOD.toNanos(), Promptness.GRACE_NANOS - waste.owedNanos(foundNanos, wastedNanos));
+    leaveIfStuck();
+    Crowd along = new Crowd();
+    Crowd behind = new Crowd();
+    boolean isStillAwaited = false;
     for (Member member : members) {
-      if (member.waitsForTheNode(foundNanos)) {
-        StreamPoint at = member.needsFrom();
-        if (at.compareTo(position) < 0) {
-          copiesBehind += member.share();
-        } else {
-          copies += member.share();
-          least = least == null || at.compareTo(least.at) < 0 ? new Hindmost(member, at) : least;
-        }
+      var placed = new Placed(member, member.needsFrom(), member.owedNanos(foundNanos));
+      if (!held.isEmpty() && placed.isStalledSince(hindmost)) {
+        wastedNanos += foundNanos - sinceNanos;
+      }
+      if (placed.owedNanos < graceNanos && placed.at.compareTo(position) >= 0) {
+        along.add(placed);
+      } else if (placed.owedNanos < graceNanos && member.goesOnTo(position.exposureId())) {
+        behind.add(placed);
+        isStillAwaited |= member.equals(awaited);
       }
     }
-    hindmost = copies <= MOST_COPIES ? least : null;
+    Placed found = along.hindmost();
+    Placed before = hindmost;
+    if (held.isEmpty() || found == null || before == null || !found.at.equals(before.at)) {
+      movedNanos = foundNanos;
+    }
+    hindmost = found;
     StreamPoint present = StreamPoint.startOf(lastPublished.getAsLong() + 1);
-    position = max(position, hindmost == null ? present : min(hindmost.at, present));
-    isAwaited =
-        copiesBehind > 0
-            && copiesBehind <= MOST_COPIES
-            && (isAwaited || isSpoolLosing.getAsBoolean());
+    position = max(position, found == null ? present : min(found.at, present));
+    if (!isStillAwaited) {
+      Placed late = isSpoolLosing.getAsBoolean() ? behind.hindmost() : null;
+      awaited = late == null ? null : late.member;
+    }
     blocks.headMap(position, true).clear();
     findHorizon();
   }
 
-  /** It lies past the hindmost stream's own block, so that one is never held by it. */
+  /** Those who stand there fall behind the rear, and wait alone. */
+  private void leaveIfStuck() {
+    Placed known = hindmost;
+    if (known != null && !held.isEmpty() && loop.hasPassed(STUCK, movedNanos)) {
+      position = max(position, new StreamPoint(known.at.exposureId(), known.at.objectId() + 1, -1));
+    }
+  }
+
   private void findHorizon() {
     horizon = null;
-    if (hindmost != null) {
+    Placed known = hindmost;
+    if (known != null) {
       long bytes = 0;
-      for (Map.Entry<StreamPoint, Long> block : blocks.tailMap(hindmost.at, false).entrySet()) {
+      for (Map.Entry<StreamPoint, Long> block : blocks.tailMap(known.at, false).entrySet()) {
         bytes += block.getValue();
         if (bytes >= windowBytes) {
           horizon = block.getKey();

@@ -44,7 +44,12 @@ final class StreamStarts {
   boolean isRecent(Selection.Bounds bounds) {
     return bounds
         .earliest()
-        .map(id -> id >= Math.min(firstRecent(), rear.exposureId() + 1))
+        .map(
+            id ->
+                id
+                    >= Math.min(
+                        firstRecent(),
+                        rear.exposureId(ledger.lastWatermarks().lastPublished()) + 1))
         .orElse(true);
   }
 
@@ -75,10 +80,7 @@ final class StreamStarts {
 
   private SubscriberLag lagOf(StreamRange found) {
     return new SubscriberLag(
-        found.ahead(),
-        Math.min(found.lastPublished(), rear.exposureId()),
-        firstRecent(),
-        loop.nanoTime());
+        found.ahead(), rear.exposureId(found.lastPublished()), firstRecent(), loop.nanoTime());
   }
 
   private long firstRecent() {

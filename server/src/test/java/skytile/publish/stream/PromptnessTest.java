@@ -11,16 +11,16 @@ class PromptnessTest {
   @Test
   void aNewStreamMustWaitForTheNodeBeforeItCounts() {
     Promptness stream = new Promptness(0);
-    assertThat(stream.isPrompt(400 * MILLI, 0)).isFalse();
-    assertThat(stream.isPrompt(600 * MILLI, 0)).isTrue();
+    assertThat(isPrompt(stream, 400 * MILLI, 0)).isFalse();
+    assertThat(isPrompt(stream, 600 * MILLI, 0)).isTrue();
   }
 
   @Test
   void noTimeOfKeepingUpExcusesMoreThanAMomentsPause() {
     Promptness stream = new Promptness(0);
-    assertThat(stream.isPrompt(1_000_000 * MILLI, 0)).isTrue();
-    assertThat(stream.isPrompt(1_000_400 * MILLI, 400 * MILLI)).isTrue();
-    assertThat(stream.isPrompt(1_000_600 * MILLI, 600 * MILLI)).isFalse();
+    assertThat(isPrompt(stream, 1_000_000 * MILLI, 0)).isTrue();
+    assertThat(isPrompt(stream, 1_000_400 * MILLI, 400 * MILLI)).isTrue();
+    assertThat(isPrompt(stream, 1_000_600 * MILLI, 600 * MILLI)).isFalse();
   }
 
   @Test
@@ -29,11 +29,15 @@ class PromptnessTest {
     for (int percent : new int[] {0, 20, 40, 60, 80, 100}) {
       Promptness stream = new Promptness(0);
       for (long now = 0; now < 60_000 * MILLI; now += random.nextLong(300 * MILLI)) {
-        boolean isPrompt = stream.isPrompt(now, now / 100 * percent);
+        boolean isPrompt = isPrompt(stream, now, now / 100 * percent);
         if (now > 5000 * MILLI) {
           assertThat(isPrompt).as("at %s%%", percent).isEqualTo(percent < 50);
         }
       }
     }
+  }
+
+  private static boolean isPrompt(Promptness stream, long nowNanos, long readerNanos) {
+    return stream.owedNanos(nowNanos, readerNanos) < Promptness.GRACE_NANOS;
   }
 }
