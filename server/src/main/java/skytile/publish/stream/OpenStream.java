@@ -226,7 +226,8 @@ public final class OpenStream {
 
   /** How long the oldest exposure that it has not finished has waited, since it was opened. */
   public Duration lag() {
-    return Duration.ofNanos(Math.min(ageOfNext().toNanos(), nanoTime() - openedNanos));
+    return Duration.ofNanos(
+        Math.min(ageOfFirstAfter(completeThrough).toNanos(), nanoTime() - openedNanos));
   }
 
   /** Whether it began far back, and has not caught up. */
@@ -312,9 +313,8 @@ public final class OpenStream {
     return lag.timeliness(nanoTime());
   }
 
-  /** How long the oldest exposure that it has not finished has waited. */
-  Duration ageOfNext() {
-    return streams.ledger().arrivals().ageOfFirstAfter(completeThrough);
+  Duration ageOfFirstAfter(long exposureId) {
+    return streams.ledger().arrivals().ageOfFirstAfter(exposureId);
   }
 
   /** Whether its subscriber has had no room for some seconds. */

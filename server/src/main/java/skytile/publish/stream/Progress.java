@@ -8,6 +8,9 @@ import skytile.publish.range.StreamPoint;
  * What a {@link Cursor} shows other threads: which rows it still needs, and who keeps it waiting.
  */
 final class Progress implements Rear.Member {
+  /** While the others wait for as long as they may, a busy node makes up about so much. */
+  private static final Duration NEAR = Duration.ofSeconds(30);
+
   private static final Duration STOPPED = Duration.ofSeconds(10);
 
   /** It runs while the subscriber has no room. */
@@ -28,6 +31,7 @@ final class Progress implements Rear.Member {
   private volatile boolean hasOrders;
   private volatile boolean isOver;
   private volatile double share;
+  private volatile boolean wasNear;
 
   Progress(OpenStream stream, Subscriber subscriber, RowFinder finder) {
     this.stream = stream;
@@ -38,6 +42,7 @@ final class Progress implements Rear.Member {
     stepping = new Stopwatch(stream::nanoTime);
     promptness = new Promptness(stream.nanoTime());
     needed = stream.start().position();
+    wasNear = isNear();
   }
 
   void note(StreamPoint needed, boolean hasOrders, boolean isOver) {
@@ -77,7 +82,21 @@ final class Progress implements Rear.Member {
             + paging.nanos()
             + (stream.selection().filter().isPresent() ? stepping.nanos() : 0);
     long owedNanos = promptness.owedNanos(nowNanos, ownNanos);
-    return !isOver && stream.isLive() ? owedNanos : Long.MAX_VALUE;
+    boolean counts = !isOver && stream.isLive();
+    if (!counts || owedNanos >= Promptness.GRACE_NANOS) {
+      wasNear = isNear();
+    }
+    return counts ? owedNanos : Long.MAX_VALUE;
+  }
+
+  /** A stream that resumes begins in the last exposure that it had, which may be old. */
+  private boolean isNear() {
+    return stream.ageOfFirstAfter(needed.exposureId()).compareTo(NEAR) < 0;
+  }
+
+  @Override
+  public boolean wasNear() {
+    return wasNear;
   }
 
   @Override
@@ -91,8 +110,8 @@ final class Progress implements Rear.Member {
   }
 
   @Override
-  public boolean canSpareTime() {
-    return stream.ageOfNext().compareTo(StreamStarts.MOVING) < 0;
+  public boolean isRecent() {
+    return stream.ageOfFirstAfter(stream.completeThrough()).compareTo(StreamStarts.MOVING) < 0;
   }
 
   @Override

@@ -38,6 +38,9 @@ final class Rear {
   /** No shortage of cores keeps a stream from its next block for so long, but a hung read may. */
   private static final Duration STUCK = Duration.ofSeconds(10);
 
+  /** Wasted time counts so many times over, which leaves stalling readers a quarter of all. */
+  private static final int WASTE_WEIGHT = 2;
+
   /** A stream waits until it may go this part of the way, or filters would send row by row. */
   private static final int STEPS_A_WINDOW = 3;
 
@@ -61,14 +64,21 @@ final class Rear {
     /** The part of its last sheet that it took. */
     double share();
 
-    /** Whether it could wait for those who come over from a failed node, and keep the minute. */
-    boolean canSpareTime();
+    /** Whether it is no later than one that has just come over from a failed node. */
+    boolean isRecent();
+
+    /** Whether, when it last became prompt, a wait of the others could have let it catch up. */
+    boolean wasNear();
 
     /** The horizon has come to where it was held. */
     void wake();
   }
 
   private record Placed(Member member, StreamPoint at, long owedNanos) {
+    boolean isPrompt() {
+      return owedNanos < Promptness.GRACE_NANOS;
+    }
+
     boolean isStalledSince(@Nullable Placed before) {
       return before != null
           && member.equals(before.member)
@@ -123,8 +133,12 @@ final class Rear {
   /** For how long others have been held by a hindmost stream whose reader stood still. */
   private long wastedNanos;
 
-  /** That is taken from every stream's grace, or a row of stalling readers would each have it. */
+  /**
+   * Past a grace of that nobody is held, or a row of stalling readers would each have their own.
+   */
   private final Promptness waste;
+
+  private boolean isWasteful;
 
   private boolean willPoll;
 
@@ -197,8 +211,7 @@ final class Rear {
             && known != null
             && hold.through.compareTo(horizon) >= 0
             && hold.from.compareTo(known.at) > 0;
-    return isBeyond
-        || (awaited != null && hold.from.compareTo(position) >= 0 && member.canSpareTime());
+    return isBeyond || (awaited != null && hold.from.compareTo(position) >= 0 && member.isRecent());
   }
 
   /** Streams by time cut their own sheets, whose rows must not count again. */
@@ -233,9 +246,7 @@ final class Rear {
   private void find() {
     long sinceNanos = foundNanos;
     foundNanos = loop.nanoTime();
-    long graceNanos =
-        Math.max(
-            PERIOD.toNanos(), Promptness.GRACE_NANOS - waste.owedNanos(foundNanos, wastedNanos));
+    isWasteful = waste.owedNanos(foundNanos, WASTE_WEIGHT * wastedNanos) >= Promptness.GRACE_NANOS;
     leaveIfStuck();
     Crowd along = new Crowd();
     Crowd behind = new Crowd();
@@ -245,16 +256,22 @@ final class Rear {
       if (!held.isEmpty() && placed.isStalledSince(hindmost)) {
         wastedNanos += foundNanos - sinceNanos;
       }
-      if (placed.owedNanos < graceNanos && placed.at.compareTo(position) >= 0) {
+      if (placed.isPrompt() && placed.at.compareTo(position) >= 0) {
         along.add(placed);
-      } else if (placed.owedNanos < graceNanos && member.goesOnTo(position.exposureId())) {
-        behind.add(placed);
+      } else if (placed.isPrompt() && member.goesOnTo(position.exposureId())) {
+        if (member.wasNear()) {
+          behind.add(placed);
+        }
         isStillAwaited |= member.equals(awaited);
       }
     }
     Placed found = along.hindmost();
     Placed before = hindmost;
-    if (held.isEmpty() || found == null || before == null || !found.at.equals(before.at)) {
+    if (held.isEmpty()
+        || awaited != null
+        || found == null
+        || before == null
+        || !found.at.equals(before.at)) {
       movedNanos = foundNanos;
     }
     hindmost = found;
@@ -279,7 +296,7 @@ final class Rear {
   private void findHorizon() {
     horizon = null;
     Placed known = hindmost;
-    if (known != null) {
+    if (known != null && !isWasteful) {
       long bytes = 0;
       for (Map.Entry<StreamPoint, Long> block : blocks.tailMap(known.at, false).entrySet()) {
         bytes += block.getValue();

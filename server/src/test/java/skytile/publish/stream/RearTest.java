@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.alert.Recipe;
 import skytile.exposure.Ids;
@@ -45,6 +46,7 @@ class RearTest {
     long until = Long.MAX_VALUE;
     long stalledNanos;
     boolean isHeld;
+    boolean isNear = true;
 
     Stream(int row, int rowsAStep, int sheetRows) {
       this.row = row;
@@ -89,8 +91,13 @@ class RearTest {
     }
 
     @Override
-    public boolean canSpareTime() {
+    public boolean isRecent() {
       return true;
+    }
+
+    @Override
+    public boolean wasNear() {
+      return isNear;
     }
 
     @Override
@@ -139,8 +146,9 @@ class RearTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void whenTheSpoolLosesBlocksOnlyAStreamThatWillWantThemIsWaitedFor(boolean goesOn) {
+  @CsvSource({"true, true", "false, true", "true, false"})
+  void whenTheSpoolLosesBlocksOnlyANearStreamThatWillWantThemIsWaitedFor(
+      boolean goesOn, boolean isNear) {
     Stream reader = new Stream(0, 10, 200);
     publish();
     while (reader.row < ROWS / 2) {
@@ -148,11 +156,12 @@ class RearTest {
     }
     Stream late = new Stream(0, 1, 200);
     late.until = goesOn ? 1 : 0;
+    late.isNear = isNear;
     isSpoolLosing = true;
 
     timeOf(reader);
 
-    assertThat(late.row > ROWS / 2).isEqualTo(goesOn);
+    assertThat(late.row > ROWS / 2).isEqualTo(goesOn && isNear);
   }
 
   private void publish() {
