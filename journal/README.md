@@ -37,6 +37,8 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [The layout of histories](history-layout.md) | Bit columns beat byte rows, and short pieces share blocks |
 | [Hot histories](hot-histories.md) | A stare's histories are kept as Avro, and filters spare the search for new objects. **Overtaken** by [one spool](one-spool.md) |
 | [Delivery at any lateness](delivery-at-any-lateness.md) | Owners log every head once, and servers spool the histories that late readers want. It is the design of the three entries that replaced the convoys |
+| [The rear](the-rear.md) | Blocks are built only so far ahead of the hindmost prompt stream, and lateness is judged against it. Where a crowded exposure's and a backlog's time goes |
+| [A row, beside release 4](a-row-beside-release-4.md) | Why a row had become dearer before the stream server: kept walks, hedged heads, one lock and the collector's regions |
 | [A reader is a position](a-reader-is-a-position.md) | Hits are stored, and no stream waits for another. A fair queue for live streams collapsed, and oldest first is what keeps a crowd cheap |
 | [One spool for every history](one-spool.md) | The hot histories and the files become one, which sends from where it lies; why turns stay; the account of the headline load |
 | [Blocks for late readers](blocks-for-late-readers.md) | Whole alerts are kept by sheet and row, and written while readers are behind. Why scattered readers still collapsed, and what the collector cost |

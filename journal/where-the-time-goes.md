@@ -123,6 +123,7 @@ We did not run cold fields that never return, one field with most of the entries
 
 ## The other jobs' tables
 
+- [A crowded exposure and a backlog, to 300 subscribers](the-rear.md)
 - [Readers who fall behind](blocks-for-late-readers.md)
 - [A backlog on three and twelve machines](a-backlog-on-twelve-machines.md)
 - [Kafka's consumers](kafka-front.md)

@@ -134,6 +134,7 @@ Each file says why no fix can go further.
 
 ### Clients
 
+- [lost-nodes-readers-all-move-to-the-next](lost-nodes-readers-all-move-to-the-next.md)
 - [cone-needs-a-new-server](cone-needs-a-new-server.md)
 - [java-next-alerts-drops-alerts-on-an-outage](java-next-alerts-drops-alerts-on-an-outage.md)
 - [light-curve-ids-in-pandas](light-curve-ids-in-pandas.md)
@@ -166,6 +167,8 @@ Each file says why no fix can go further.
 
 ### Kafka
 
+- [offset-query-fails-as-partitions-move](offset-query-fails-as-partitions-move.md)
+- [pattern-subscriptions-stop-coordinators](pattern-subscriptions-stop-coordinators.md)
 - [classic-group-waits-under-each-leader](classic-group-waits-under-each-leader.md)
 - [mirror-topic-keeps-lost-columns](mirror-topic-keeps-lost-columns.md)
 - [new-topic-called-unknown](new-topic-called-unknown.md)
@@ -276,6 +279,7 @@ Each file says why no fix can go further.
 
 ### The log, its voters and `go-on`
 
+- [false-alarms-delay-a-real-failover](false-alarms-delay-a-real-failover.md)
 - [closing-raft-hangs](closing-raft-hangs.md)
 - [cut-off-leader-keeps-fencing-its-successor](cut-off-leader-keeps-fencing-its-successor.md)
 - [elections-after-a-bad-spell](elections-after-a-bad-spell.md)
@@ -396,6 +400,8 @@ Each file says why no fix can go further.
 
 ### Nodes, disks and replicas
 
+- [healing-nodes-are-not-reachable](healing-nodes-are-not-reachable.md)
+- [backlog-of-largest-exposures-ends-nodes](backlog-of-largest-exposures-ends-nodes.md)
 - [unexplained-stops](unexplained-stops.md)
 - [absent-member-keeps-one-replica](absent-member-keeps-one-replica.md)
 - [add-node-names-an-existing-node](add-node-names-an-existing-node.md)
@@ -452,6 +458,9 @@ Each file says why no fix can go further.
 
 ### Reading tables
 
+- [odd-zero-point-passes-a-statement](odd-zero-point-passes-a-statement.md)
+- [radius-in-light-years-taken-for-arcsec](radius-in-light-years-taken-for-arcsec.md)
+- [row-names-beside-a-chip](row-names-beside-a-chip.md)
 - [a-declared-columns-text-was-rounded-twice](a-declared-columns-text-was-rounded-twice.md)
 - [astropy-apparent-frames-are-read-as-icrs](astropy-apparent-frames-are-read-as-icrs.md)
 - [astropy-fits-meta-is-ignored](astropy-fits-meta-is-ignored.md)
@@ -535,6 +544,8 @@ Each file says why no fix can go further.
 
 ### Requests, streams and look-ups
 
+- [overload-lowers-the-rate](overload-lowers-the-rate.md)
+- [the-rear-holds-up-an-idle-node](the-rear-holds-up-an-idle-node.md)
 - [513-parts-get-400](513-parts-get-400.md)
 - [a-wide-long-alert-in-arrow-unpacked-every-column-for-each](a-wide-long-alert-in-arrow-unpacked-every-column-for-each.md)
 - [absent-third-zone-leaves-two-voters](absent-third-zone-leaves-two-voters.md)
@@ -725,6 +736,7 @@ Each file says why no fix can go further.
 
 ### The watcher and `ingest`
 
+- [watcher-started-without-its-share](watcher-started-without-its-share.md)
 - [dead-writers-stop-the-survey-unseen](dead-writers-stop-the-survey-unseen.md)
 - [band-in-name-holds-whole-exposure](band-in-name-holds-whole-exposure.md)
 - [chip-deadline-drops-a-sealed-chip](chip-deadline-drops-a-sealed-chip.md)

@@ -1,6 +1,7 @@
 # Overload lowers the rate of delivery
 
-**Open near full load.** [Blocks for late readers](../blocks-for-late-readers.md) cured it at an exposure every 0.7 s of `bench scattered`. At 0.53 s, and on three nodes that were 82% busy, the readers were not on time again within the run. **Found by** [the benchmark of uneven subscribers](../uneven-subscribers.md).
+**Fixed** by [the rear](../the-rear.md), which has each row built once however late a node is. `RecoveryTest` shows it, and fails on 5.0.0. So does the case of too little disk below, which was the expected failure. Whole nights at full size have not been run since.
+The rest of this file is about the earlier attempts. **Found by** [the benchmark of uneven subscribers](../uneven-subscribers.md).
 
 **How it showed.** When exposures came faster than a node could deliver them, its bytes a second fell, in the end to a tenth. After a shortage of cores, whole streams stayed two or three minutes behind for as long as exposures came.
 The aim was eight tenths of the best rate, through two minutes at twice the load. [Lost heads, the collector and spare slabs](../catching-up.md#why-being-behind-was-still-dear) had been fixed before.
@@ -20,7 +21,7 @@ In the run that failed at 0.53 s, the spool's files had room for 80 of the 94 ex
 | 1.4 | 1.92 | 66 |
 
 The rear began 60 behind. With room for all, the simulated node also recovers at 95% load. Reading the missing three tenths once more would cost about 1.2 times calm, so they are read over twice.
-`CatchingUpTest.soDoesOneThatWantsMoreThanTheDiskHasRoomFor` is like the second row, and is expected to fail.
+`CatchingUpTest.soDoesOneThatWantsMoreThanTheDiskHasRoomFor` is like the second row.
 It pins only this cause. The model charges nothing for the files' own reads and writes, and has one node, so it does not explain the three nodes that stayed behind.
 
 ## Causes
