@@ -67,6 +67,7 @@ So the first step is the whole gain, and we did not split it further. The other 
 
 A night of 330 exposures at half size on 3x4 lost its leader. The survivors then had two cores each for 60 s, and shared one for 40 s. The worst wait was 26 s, and all were on time within about 15 s.
 5.0.0 did as well there, with 28 s, though it wrote 2 GB of spool where we wrote 0.2. So that night, whose calm load is a quarter, is too light to show the trap.
+At twice that pace the worst wait was 38 s, and all were on time about 30 s after the shortage. That is one verified run, with no run of 5.0.0 beside it. Its spool grew to 2.4 GB, so some streams must have fallen behind the rear; we do not know which.
 
 In the simulation, with no room for files, 5.0.0 builds a backlog 1.98 times. After a shortage it is still 10 to 15 exposures behind when it should have recovered, in three seeds of four, and does too much work in the fourth. `RecoveryTest` has both.
 
