@@ -61,6 +61,8 @@ So the first step is the whole gain, and we did not split it further. The other 
 | crowded, to 300 subscribers | 3.05 s | 1.49, 1.55, 1.39 s | 0.81 to 0.89 s |
 | crowded, in eight parts | 0.63 s | 0.57, 0.46 s | 0.1 s |
 
+`bench paced --shape 3x8 --history hit --seconds 16` needs no blocks, and has not changed. On the idle Xeon, in one run each, its 99th percentile was 0.90 s at b0f6a145 and 0.95 s on 5.0.0, for 271 core-seconds in both. The streams were checked against each other, but not by the verifier.
+
 ## Late readers
 
 `bench scattered --shape 1x2 --set memory-mib=1024 --interval 0.53 --cold` never recovered on release 5. In one verified run all were on time 70 s after their return, from 50 s behind, at 1.22 times the calm rate. The calm load took half of the node, on this machine.
