@@ -14,6 +14,6 @@ The suite also found that a rear from an idle moment made new replays count as l
 
 **Tries that failed.** We first took the lost time out of each reader's grace, which still left 4 to 6 s. And a bound of 20 s on the awaited stream left out one that a wait would have saved, which `RecoveryTest` showed.
 
-**Tests.** `RearTest` has the first, third, fourth and fifth; we did not see them fail without their fixes. The second has only the tester's script, which is not kept.
+**Tests.** `RearTest` has the first, third, fourth and fifth, and `RecoveryTest.aWholeStreamThatPagesThroughAPileUpHoldsUpNoFilter` the second. Each fails with its fix taken out.
 The first four scripts pass on the final code. The fifth passed on an earlier form of its fix, with the bound of 20 s, and its replays still lost ground.
 Nobody has yet tried to break these fixes.

@@ -126,6 +126,27 @@ class RecoveryTest extends TimedDelivery {
         .isLessThan(Duration.ofSeconds(8));
   }
 
+  /** Its alerts lie in no block, so waiting for it would save nothing. */
+  @Test
+  void aWholeStreamThatPagesThroughAPileUpHoldsUpNoFilter() {
+    begin(0, 0.05, 0);
+    readers.forEach(it -> it.stream.close());
+    IntStream.range(0, 16).forEach(_ -> savePile());
+    site.timeline.rest(Duration.ofMinutes(1));
+    first = last + 1;
+    Reader whole = new Reader(1, node);
+    whole.sendNanos = 1;
+    filters = IntStream.range(0, 24).mapToObj(it -> new Reader(20 + it, node)).toList();
+    play(1);
+
+    savePile();
+    IntStream.range(0, 20).forEach(_ -> save());
+    site.timeline.runUntil(() -> lagOf(filters) == 0, Duration.ofMinutes(5));
+
+    // It pages for 110 s. Beside one that takes no time for that, the filters need 18 s.
+    assertThat(whole.longAlerts).isBetween(1, ROWS / 6);
+  }
+
   /** Each stream is new, has room, and is never sent anything. */
   private void reconnectForEver(Reader stranger) {
     stranger.stream.close();

@@ -28,6 +28,7 @@ import skytile.limit.Origin;
 import skytile.limit.StreamLimits;
 import skytile.owner.StreamPart;
 import skytile.publish.chunk.ChunkBytes;
+import skytile.publish.chunk.LongAlert;
 import skytile.publish.range.Selection;
 import skytile.publish.range.Selection.Bounds;
 import skytile.publish.stream.OpenStream;
@@ -42,6 +43,9 @@ abstract class TimedDelivery {
   long spoolBytes = 9 << 20;
 
   static final Duration INTERVAL = Duration.ofSeconds(3);
+
+  /** What it takes the node to send an alert with a very long history. */
+  private static final long PAGING_NANOS = 100 * Timeline.MILLI;
 
   final List<Reader> readers = new ArrayList<>();
   private final Map<Long, Long> checksums = new HashMap<>();
@@ -80,6 +84,8 @@ abstract class TimedDelivery {
     long pauseNanos;
 
     long sendNanos;
+
+    int longAlerts;
 
     Reader(int modulus, Site.Machine at) {
       this(modulus, true, at);
@@ -147,6 +153,15 @@ abstract class TimedDelivery {
         site.timeline.after((pauseNanos + sendNanos) * (to - from), this::wake);
       }
       return to;
+    }
+
+    @Override
+    public void take(LongAlert alert) {
+      longAlerts++;
+      if (sendNanos > 0) {
+        freeze();
+        site.timeline.after(PAGING_NANOS, this::wake);
+      }
     }
 
     @Override
@@ -255,11 +270,20 @@ abstract class TimedDelivery {
   }
 
   void save() {
+    save(0.02, (last + 1) % fields);
+  }
+
+  /** All rows lie on one spot, as after failed astrometry. */
+  void savePile() {
+    save(0, -30);
+  }
+
+  private void save(double degreesApart, double dec) {
     Exposure exposure = Exposure.blank(++last * idStep, 61_000.0 + last, Band.R, ROWS);
     for (int row = 0; row < ROWS; row++) {
       exposure.keys()[row] = row;
-      exposure.ra()[row] = 10 + row * 0.02;
-      exposure.dec()[row] = last % fields;
+      exposure.ra()[row] = 10 + row * degreesApart;
+      exposure.dec()[row] = dec;
     }
     CompletableFuture<Object> saved = new CompletableFuture<>();
     site.insist(
