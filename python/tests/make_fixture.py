@@ -1,6 +1,6 @@
 """Writes a small survey in every format that this release stores: make_fixture.py FILE.zip
 
-Run it once for each new format, and pin what it prints in a test like FormatSevenTest. It needs
+Run it once for each new format, and pin what it prints in a test like FormatEightTest. It needs
 PYTHONPATH=python/src and the tools of scripts/test-python.
 """
 
@@ -137,6 +137,11 @@ def sha_256_of_topic(address, topic):
     return hashlib.sha256(b"".join(b"%d %d %b" % it for it in sorted(records))).hexdigest()
 
 
+def cursor_before_the_skip(url):
+    notices = requests.get(f"{url}/v1/notices").json()["notices"]
+    return next(it["cursor"] for it, then in itertools.pairwise(notices) if then["kind"] == "skip")
+
+
 def commit(url, offset, **login):
     settings = {"bootstrap.servers": url.removeprefix("http://"), "group.id": "kept"}
     with closing(Consumer(settings | login)) as consumer:
@@ -259,6 +264,7 @@ def make(work, out):
             in_hand = list(itertools.islice(s, 5))[-1]["alertId"]
         for topic in ("alerts", "hosted", "risen"):
             print(f"SHA-256 of {topic}", sha_256_of_topic(url.removeprefix("http://"), topic))
+        print("the cursor before the skip", cursor_before_the_skip(url))
         commit(url, 2, **login)
         commit(mirror, 2)
         (out / "token-of-fink").write_text(login["sasl.password"])

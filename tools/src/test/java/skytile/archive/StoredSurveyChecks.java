@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.function.FailableConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -50,7 +51,7 @@ abstract class StoredSurveyChecks {
 
   @TempDir Path dir;
   private final Fixture fixture;
-  private final long last;
+  final long last;
 
   StoredSurveyChecks(Fixture fixture) {
     this.fixture = fixture;
@@ -71,6 +72,9 @@ abstract class StoredSurveyChecks {
 
   /** The offsets that Kafka's consumers had committed. */
   void checkCommits(Client node, Client mirror) throws Exception {}
+
+  /** Those of a cluster that was restored from the backup. Formats before 8 kept none there. */
+  void checkCommitsOfBackup(Client restored) throws Exception {}
 
   @BeforeEach
   void unpack() throws IOException {
@@ -114,7 +118,8 @@ abstract class StoredSurveyChecks {
 
   @Test
   void aBackupRestoresTheSameAlerts() throws Exception {
-    assertThat(alertsRestoredFrom(dir.resolve("backup"))).isEqualTo(fixture.sha256OfAlerts());
+    assertThat(alertsRestoredFrom(dir.resolve("backup"), this::checkCommitsOfBackup))
+        .isEqualTo(fixture.sha256OfAlerts());
   }
 
   /** With an upstream, a mirror would fetch again whatever it could not read. */
@@ -130,7 +135,7 @@ abstract class StoredSurveyChecks {
       Path token = mirror.dir().resolve("secrets/admin.token");
       succeeds("backup", backup, "--url", mirror.url(), "--token-file", token);
     }
-    assertThat(alertsRestoredFrom(backup)).isEqualTo(fixture.sha256OfAlerts());
+    assertThat(alertsRestoredFrom(backup, _ -> {})).isEqualTo(fixture.sha256OfAlerts());
   }
 
   @Test
@@ -158,7 +163,8 @@ abstract class StoredSurveyChecks {
         Map.of("warm-up", "false", "shards", "2", "marks-dir", "marks"));
   }
 
-  private String alertsRestoredFrom(Path backup) throws Exception {
+  private String alertsRestoredFrom(Path backup, FailableConsumer<Client, Exception> check)
+      throws Exception {
     Path home = dir.resolve("restored");
     create(home);
     succeeds("restore", backup, "--dir", home);
@@ -166,6 +172,7 @@ abstract class StoredSurveyChecks {
         Client client = clientOf(home)) {
       checkRiders(client);
       checkTopics(client);
+      check.accept(client);
       return stream(client, last);
     }
   }
