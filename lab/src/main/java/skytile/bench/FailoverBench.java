@@ -24,7 +24,6 @@ import skytile.deployment.LocalCluster;
 import skytile.exposure.Exposure;
 import skytile.survey.Player;
 import skytile.telescope.Uploads;
-import skytile.world.BadInput;
 
 /**
  * Times what a failed node costs real clients, from the start of an upload until each holds all of
@@ -56,18 +55,9 @@ public final class FailoverBench {
     this.options = options;
     this.client = client;
     this.local = local;
-    this.victim = Optional.ofNullable(options.kill == null ? options.pause : options.kill);
+    this.victim = options.victim();
     this.out = out;
-    int nodes = client.endpoints().nodes().size();
-    BadInput.require(victim.isEmpty() || local.isPresent(), "--kill and --pause need --dir");
-    BadInput.require(
-        options.kill == null || options.pause == null, "give --kill or --pause, not both");
-    BadInput.require(options.exposures >= 2, "--exposures must be at least 2");
-    BadInput.require(
-        options.scale >= 0.001 && options.scale <= 3, "--scale must be from 0.001 to 3");
-    BadInput.require(
-        options.on.stream().allMatch(node -> node >= 0 && node < nodes),
-        "--on takes nodes from 0 to " + (nodes - 1));
+    options.check(client.endpoints().nodes().size(), local.isPresent());
   }
 
   /** Says whether every subscriber got just the alerts that were sent. */
@@ -132,11 +122,7 @@ public final class FailoverBench {
 
   private Waits playWithFault(Prepared exposure, Duration delay)
       throws IOException, InterruptedException, ExecutionException {
-    int leader = client.status().json().required("leader").asInt();
-    int node =
-        victim.orElseThrow() == Victim.LEADER
-            ? leader
-            : (leader + 1) % client.endpoints().nodes().size();
+    int node = nodeOf(victim.orElseThrow(), client);
     Processes.Trap trap = new Processes(local.orElseThrow()).new Trap(node, options.kill != null);
     try {
       return play(
@@ -150,6 +136,11 @@ public final class FailoverBench {
     } finally {
       trap.undo();
     }
+  }
+
+  static int nodeOf(Victim victim, Client client) throws InterruptedException {
+    int leader = client.status().json().required("leader").asInt();
+    return victim == Victim.LEADER ? leader : (leader + 1) % client.endpoints().nodes().size();
   }
 
   private Waits play(Prepared exposure, Callable<?> fault, String note)

@@ -29,6 +29,7 @@ import skytile.serve.http.Guests;
 import skytile.serve.http.Route;
 import skytile.serve.kafka.BrokerRoster;
 import skytile.serve.kafka.BrokerView;
+import skytile.serve.kafka.Departures;
 import skytile.serve.kafka.HeardView;
 import skytile.serve.kafka.KafkaFront;
 import skytile.serve.topics.SurveyTopics;
@@ -48,6 +49,7 @@ final class KafkaService {
       SurveyFollower follower,
       NodeCountFolders counts,
       Supplier<BrokerView> view,
+      Departures departures,
       CoordinatorStore store,
       CommitRoutes commits,
       BooleanSupplier leads,
@@ -67,7 +69,13 @@ final class KafkaService {
             () -> leads.getAsBoolean() && served.isLoaded());
     front =
         new KafkaFront(
-            follower.peers().self(), view, served, topics::refresh, groups, topics.groups());
+            follower.peers().self(),
+            view,
+            departures,
+            served,
+            topics::refresh,
+            groups,
+            topics.groups());
   }
 
   /** The log's leader makes the view, and coordinates the consumer groups. */
@@ -94,6 +102,7 @@ final class KafkaService {
             services.follower(),
             new NodeCountFolders(data.counts(), services.peers(), live),
             view::current,
+            view.departures(),
             new LoggedCoordinatorStore(world, log),
             new CommitRoutes(new LoggedCommits(services.peers(), log, services.ledger()), it -> it),
             () -> log.term() != 0,
@@ -139,6 +148,7 @@ final class KafkaService {
             follower,
             new NodeCountFolders(data.counts(), follower.peers(), List::of),
             () -> view,
+            new Departures(world.loop()::nanoTime),
             store,
             new CommitRoutes(copied, store::addTo),
             () -> true,

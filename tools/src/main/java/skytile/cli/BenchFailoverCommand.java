@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import skytile.bench.FailoverBench;
 import skytile.bench.FailoverOptions;
+import skytile.bench.KafkaPauseBench;
 import skytile.client.Client;
 
 @Command(
@@ -22,7 +23,11 @@ final class BenchFailoverCommand extends Subcommand implements Callable<Integer>
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     try (Client client = cluster.client()) {
-      return new FailoverBench(options, client, cluster.local(), out()).run() ? 0 : 1;
+      boolean isKept =
+          options.kafka
+              ? new KafkaPauseBench(options, client, cluster.local(), out()).run()
+              : new FailoverBench(options, client, cluster.local(), out()).run();
+      return isKept ? 0 : 1;
     }
   }
 }

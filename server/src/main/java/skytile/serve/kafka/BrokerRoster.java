@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
@@ -99,8 +100,8 @@ public final class BrokerRoster {
       term = stateMachine.term();
       asFollower.get().ifPresent(this::inherit);
     }
-    List<Broker> brokers =
-        stateMachine.ledger().map().orElseThrow().members().stream().map(this::brokerOf).toList();
+    var map = stateMachine.ledger().map().orElseThrow();
+    List<Broker> brokers = map.members().stream().map(this::brokerOf).toList();
     if (brokers.stream().noneMatch(Broker::isLive)) {
       // Nodes that all fail at one topic still serve the others, unlike one that is silent.
       brokers = brokers.stream().map(it -> it.asLive(!it.trouble().isEmpty())).toList();
@@ -108,7 +109,9 @@ public final class BrokerRoster {
     if (brokers.stream().noneMatch(Broker::isLive)) {
       brokers = brokers.stream().map(it -> it.asLive(true)).toList();
     }
-    view = new BrokerView(view.clusterId(), brokers, view.coordinator());
+    view =
+        new BrokerView(
+            view.clusterId(), brokers, view.coordinator(), map.has(FeatureLevel.CORRECTIONS));
     viewMark = UUID.nameUUIDFromBytes(view.toString().getBytes(UTF_8)).getMostSignificantBits();
     outlookMark = stateMachine.ledger().outlook().mark();
     watch.signal();

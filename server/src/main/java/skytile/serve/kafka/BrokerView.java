@@ -11,8 +11,10 @@ import skytile.wire.Tag;
  *
  * @param brokers in a fixed order. At least one is live
  * @param coordinator the id of the node that has the consumer groups
+ * @param alternates whether partitions always go round the nodes, which release 5.0 does not know
  */
-public record BrokerView(String clusterId, List<Broker> brokers, int coordinator) {
+public record BrokerView(
+    String clusterId, List<Broker> brokers, int coordinator, boolean alternates) {
   /** Stands for the address at which each client has reached this node. */
   public static final String AS_REACHED = "";
 
@@ -36,13 +38,17 @@ public record BrokerView(String clusterId, List<Broker> brokers, int coordinator
     }
   }
 
+  public BrokerView(String clusterId, List<Broker> brokers, int coordinator) {
+    this(clusterId, brokers, coordinator, true);
+  }
+
   BrokerView reachedAt(String host) {
     List<Broker> named =
         brokers.stream()
             .map(
                 it -> it.host.equals(AS_REACHED) ? new Broker(it.id, host, it.port, it.isLive) : it)
             .toList();
-    return new BrokerView(clusterId, named, coordinator);
+    return new BrokerView(clusterId, named, coordinator, alternates);
   }
 
   public List<Broker> live() {
@@ -50,15 +56,15 @@ public record BrokerView(String clusterId, List<Broker> brokers, int coordinator
   }
 
   /**
-   * With a partition for each node, they lie in order, as the shards of their parts do. Fewer go
-   * round the nodes from a place that the topic's id picks. Only those of a node that is not live
-   * move.
+   * Partitions go round the nodes from a place that the topic's id picks. So a member with two
+   * neighbours fetches from two nodes, and {@linkplain StaleView hears} from one if the other
+   * fails. Only those of a node that is not live move.
    */
   int leaderOf(ServedTopic topic, int partition) {
     int turn = Math.floorMod(topic.id().hashCode(), Short.MAX_VALUE) + partition;
     Broker home =
         brokers.get(
-            topic.partitions() >= brokers.size()
+            !alternates && topic.partitions() >= brokers.size()
                 ? (2 * partition + 1) * brokers.size() / (2 * topic.partitions())
                 : turn % brokers.size());
     if (home.isLive()) {

@@ -12,6 +12,7 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchResponse;
 import skytile.publish.topic.FutureWaits;
 
 /**
@@ -39,6 +40,21 @@ record Fetching(
   static long deadlineOf(FetchRequestData request) {
     long waitMillis = Math.clamp(request.maxWaitMs(), 0, KafkaLimits.MAX_FETCH_WAIT.toMillis());
     return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+  }
+
+  /** Every client answers this by reading the view again, and keeps its offsets. */
+  static FetchResponseData refusal(FetchRequestData request) {
+    var response = new FetchResponseData();
+    for (var topic : request.topics()) {
+      var ofTopic = new FetchableTopicResponse().setTopic(topic.topic());
+      for (var asked : topic.partitions()) {
+        ofTopic
+            .partitions()
+            .add(FetchResponse.partitionResponse(asked.partition(), Errors.NOT_LEADER_OR_FOLLOWER));
+      }
+      response.responses().add(ofTopic);
+    }
+    return response;
   }
 
   FetchResponseData run(FetchRequestData request, CompletableFuture<?> abandoned) {

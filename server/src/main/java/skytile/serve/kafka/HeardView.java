@@ -18,6 +18,7 @@ public final class HeardView {
   private final Scheduler loop;
   private final ClusterLedger ledger;
   private final Broker self;
+  private final Departures departures;
   private BrokerNews last = new BrokerNews(Optional.empty(), 0, 0);
   private volatile Optional<BrokerView> view = Optional.empty();
   private volatile long answeredNanos;
@@ -26,6 +27,7 @@ public final class HeardView {
     this.loop = loop;
     this.ledger = ledger;
     this.self = self;
+    departures = new Departures(loop::nanoTime);
   }
 
   /**
@@ -48,10 +50,15 @@ public final class HeardView {
           last = news;
           answeredNanos = loop.nanoTime();
           view = news.view().or(() -> view);
+          news.view().ifPresent(departures::hear);
           onOutlook.accept(news.outlookMark());
           again.run();
         },
         _ -> loop.schedule(Timeouts.RETRY, again));
+  }
+
+  public Departures departures() {
+    return departures;
   }
 
   /** However old it is. */
@@ -59,9 +66,13 @@ public final class HeardView {
     return view;
   }
 
-  /** Throws {@link Unavailable} if the others may long have had another. */
+  /**
+   * Throws {@link Unavailable} if the others may long have had another. It outlasts a slow
+   * election, since a client that all living nodes turn away would ask the frozen one, and wait
+   * there.
+   */
   public BrokerView current() {
-    return view.filter(_ -> !loop.hasPassed(Timeouts.ANSWER, answeredNanos))
+    return view.filter(_ -> !loop.hasPassed(Timeouts.SLOW, answeredNanos))
         .orElseThrow(() -> new Unavailable("this node hears no leader that runs release 5"));
   }
 }

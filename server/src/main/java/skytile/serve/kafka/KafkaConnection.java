@@ -84,10 +84,8 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent) {
-      if (waitedNanos() >= limits.idle().toNanos()) {
+      if (waitedNanos() >= limits.idle().toNanos() || (answered.isDone() && !session.rest())) {
         evict();
-      } else if (answered.isDone()) {
-        session.rest();
       }
     }
   }

@@ -29,6 +29,7 @@ import skytile.world.Unavailable;
 public record KafkaFront(
     int self,
     Supplier<BrokerView> view,
+    Departures departures,
     ServedTopics topics,
     Runnable refreshTopics,
     ConsumerGroups groups,

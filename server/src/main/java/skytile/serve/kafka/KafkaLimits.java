@@ -12,6 +12,7 @@ import skytile.serve.http.OtherProtocol;
  *     their partitions
  * @param unsent bytes of answers that their clients have yet to read
  * @param maxAlertBytes a larger alert stops its partition with an error
+ * @param firstFetchBytes the {@link FetchWindow} of a new connection, and the least
  * @param stall a client that keeps the node waiting this long is among the first to be evicted
  * @param idle and after this long it is closed in any case
  */
@@ -20,6 +21,7 @@ public record KafkaLimits(
     Limiter input,
     Limiter unsent,
     int maxAlertBytes,
+    int firstFetchBytes,
     Duration stall,
     Duration idle) {
 
@@ -35,6 +37,9 @@ public record KafkaLimits(
   /** An answer is larger only by its first alert. */
   static final int MAX_FETCH_BYTES = 8 << 20;
 
+  /** A link of 10 kbit/s carries it within a stock client's timeout. */
+  static final int FIRST_FETCH_BYTES = 32 << 10;
+
   static final Duration MAX_FETCH_WAIT = Duration.ofSeconds(30);
 
   /** How long a listing waits for room. Stock clients wait longer for its answer. */
@@ -47,6 +52,7 @@ public record KafkaLimits(
         shared.input(),
         shared.unsent(),
         shared.limits().unsentBytes() / 2,
+        FIRST_FETCH_BYTES,
         shared.limits().stall(),
         Duration.ofMinutes(10));
   }

@@ -16,6 +16,7 @@ import org.apache.kafka.common.requests.DescribeAclsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.HeartbeatRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
@@ -30,6 +31,7 @@ import skytile.limit.Origin;
 import skytile.publish.topic.FutureWaits;
 import skytile.serve.coordinator.ConsumerGroups;
 import skytile.world.BadInput;
+import skytile.world.Unavailable;
 
 /** Answers the requests of one connection. They come one at a time, and may block their thread. */
 final class KafkaSession implements AutoCloseable {
@@ -59,6 +61,8 @@ final class KafkaSession implements AutoCloseable {
   private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
   private final SaslLogin login;
   private final IgnoredAssignment ignored;
+  private final StaleView stale;
+  private final FetchWindow window;
   private ClientInformation software = ClientInformation.EMPTY;
   private Holder client;
   private OpenPartitions partitions;
@@ -78,6 +82,8 @@ final class KafkaSession implements AutoCloseable {
     this.address = address;
     login = new SaslLogin(front.logins());
     ignored = new IgnoredAssignment(front);
+    stale = new StaleView(front.departures());
+    window = new FetchWindow(limits.firstFetchBytes(), System::nanoTime);
     client = connection;
     partitions = new OpenPartitions(client, limits.input());
     slot = limits.connections().take(client, 1);
@@ -117,9 +123,11 @@ final class KafkaSession implements AutoCloseable {
     abandoned.complete(null);
   }
 
-  /** For when no request is in progress, and none has come for a while. */
-  void rest() {
+  /** For when no request is in progress, and none has come for a while. False if it must close. */
+  boolean rest() {
     partitions.closeReaders();
+    // The doubts of a refused offset would be lost with the connection.
+    return !stale.hangsUp() || partitions.refusals().size() > 0;
   }
 
   /** For when no request is in progress. */
@@ -133,11 +141,14 @@ final class KafkaSession implements AutoCloseable {
   private ApiMessage handle(KafkaRequest request, KafkaAnswer answer) {
     return switch (request.body()) {
       case ApiVersionsRequest it -> {
+        stale.askedForVersions();
         software =
             new ClientInformation(
                 it.data().clientSoftwareName(), it.data().clientSoftwareVersion());
         yield request.versions();
       }
+      case HeartbeatRequest _ when stale.hangsUp() ->
+          throw new Unavailable("a node has left, of which the client may not know");
       case SaslHandshakeRequest it -> login.begin(it);
       case SaslAuthenticateRequest it -> authenticate(it.data().authBytes());
       default -> serve(request, login.name(), answer);
@@ -183,6 +194,10 @@ final class KafkaSession implements AutoCloseable {
   /** A connection that fetches is one of its group's streams. */
   private FetchResponseData fetch(FetchRequestData request, KafkaAnswer answer) {
     login.group().ifPresent(it -> it.openStream(client));
+    long windowBytes = window.open();
+    if (stale.refusesFetch()) {
+      return Fetching.refusal(request);
+    }
     Optional<BytePace> pace = login.group().flatMap(GroupAllowance::pace);
     long deadlineNanos = Fetching.deadlineOf(request);
     long waitNanos = pace.map(BytePace::waitNanos).orElse(0L);
@@ -193,14 +208,13 @@ final class KafkaSession implements AutoCloseable {
         return new FetchResponseData();
       }
     }
-    int mostBytes =
-        Math.min(
-            KafkaLimits.MAX_FETCH_BYTES, pace.map(BytePace::stepBytes).orElse(Integer.MAX_VALUE));
+    long mostBytes = Math.min(windowBytes, pace.map(BytePace::stepBytes).orElse(Integer.MAX_VALUE));
     long maxBytes = Math.min(request.maxBytes(), mostBytes);
     FetchResponseData response =
         new Fetching(front, limits, partitions, answer, maxBytes, deadlineNanos)
             .run(request, abandoned);
     pace.ifPresent(it -> it.charge(answer.reserved()));
+    window.sent(answer.reserved());
     return response;
   }
 }

@@ -28,7 +28,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.limit.Limiter;
 import skytile.publish.topic.TopicDefinition;
 import skytile.world.Await;
-import skytile.world.KnownBug;
 
 /** The protocol's corners and the limits, on one front. */
 class KafkaServerTest {
@@ -40,6 +39,7 @@ class KafkaServerTest {
           new Limiter("input", 1 << 20),
           new Limiter("unsent", UNSENT_BYTES),
           1 << 20,
+          KafkaLimits.MAX_FETCH_BYTES,
           Duration.ofMillis(500),
           Duration.ofMinutes(10));
   private final MadeUpSurvey survey = new MadeUpSurvey();
@@ -86,27 +86,6 @@ class KafkaServerTest {
 
     assertThat(answer.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
     assertThat(answer.apiKeys().find(ApiKeys.PRODUCE.id)).isNotNull();
-  }
-
-  /** As a stock client does, it hangs up on an answer that is too long, and asks the same again. */
-  @Test
-  @KnownBug(value = "fetch-that-outlasts-its-timeout-never-ends", fails = "sizes of its answers")
-  void aConsumerWhoseLinkCarriesLittleWithinItsTimeoutGetsAnAnswerInTheEnd() throws IOException {
-    int carriedBytes = 200_000;
-    survey.expose(2000, 4000);
-    awaitCounted(1);
-    FetchRequestData fetch = fetch(1);
-    fetch.topics().getFirst().partitions().getFirst().setPartitionMaxBytes(1 << 20);
-    List<Integer> sizes = new ArrayList<>();
-
-    for (int attempt = 0; attempt < 8; attempt++) {
-      try (RawKafkaClient client = connect()) {
-        client.send(RawKafkaClient.bytesOf(fetch, 12));
-        sizes.add(client.receiveSize());
-      }
-    }
-
-    assertThat(sizes).as("sizes of its answers").anyMatch(it -> it > 4000 && it <= carriedBytes);
   }
 
   @Test

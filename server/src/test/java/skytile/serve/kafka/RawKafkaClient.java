@@ -19,9 +19,13 @@ final class RawKafkaClient implements AutoCloseable {
   private final Socket socket = new Socket();
 
   RawKafkaClient(int port) throws IOException {
+    this(InetAddress.getLoopbackAddress().getHostAddress(), port);
+  }
+
+  RawKafkaClient(String host, int port) throws IOException {
     socket.setReceiveBufferSize(16 << 10);
     socket.setSoTimeout(120_000);
-    socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+    socket.connect(new InetSocketAddress(host, port));
   }
 
   static RequestHeader header(ApiMessage request, int version) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
@@ -76,6 +77,8 @@ public final class TestFronts implements AutoCloseable {
   private final SharedCoordinatorStore store = new SharedCoordinatorStore();
   private final List<KafkaFront> fronts = new ArrayList<>();
   private final List<HttpServer> servers = new ArrayList<>();
+  private final CompletableFuture<Void> thawed = new CompletableFuture<>();
+  private volatile int frozen = -1;
   private volatile BrokerView view;
   private volatile Optional<List<TopicDefinition>> unheard = Optional.empty();
 
@@ -117,7 +120,13 @@ public final class TestFronts implements AutoCloseable {
               () -> view.coordinator() == self);
       KafkaFront front =
           new KafkaFront(
-              id, () -> view, topics, () -> unheard.ifPresent(topics::serve), groups, logins);
+              id,
+              () -> viewAt(self),
+              new Departures(System::nanoTime),
+              topics,
+              () -> unheard.ifPresent(topics::serve),
+              groups,
+              logins);
       fronts.add(front);
       KafkaLimits own = limits.get();
       OtherProtocol kafka =
@@ -144,6 +153,7 @@ public final class TestFronts implements AutoCloseable {
         new Limiter("input", 32 << 20),
         new Limiter("unsent", 64 << 20),
         32 << 20,
+        KafkaLimits.FIRST_FETCH_BYTES,
         Duration.ofSeconds(3),
         Duration.ofMinutes(10));
   }
@@ -188,10 +198,36 @@ public final class TestFronts implements AutoCloseable {
   /** Cuts a front's connections, and gives its work to the others. */
   public void kill(int id) {
     servers.get(id).close();
+    leaveOut(id);
+  }
+
+  /** Gives a front's work to the others. */
+  void leaveOut(int id) {
     List<Broker> brokers = new ArrayList<>(view.brokers());
     brokers.set(id, new Broker(id, "127.0.0.1", port(id), false));
     int coordinator = brokers.stream().filter(Broker::isLive).findFirst().orElseThrow().id();
     view = new BrokerView("test", brokers, coordinator);
+    fronts.forEach(front -> front.departures().hear(view));
+  }
+
+  /** It keeps its connections, and answers nothing. */
+  void freeze(int id) {
+    frozen = id;
+  }
+
+  boolean holdsRequest() {
+    return thawed.getNumberOfDependents() > 0;
+  }
+
+  void thaw() {
+    thawed.complete(null);
+  }
+
+  private BrokerView viewAt(int id) {
+    if (id == frozen) {
+      thawed.join();
+    }
+    return view;
   }
 
   int port(int id) {
@@ -204,6 +240,7 @@ public final class TestFronts implements AutoCloseable {
 
   @Override
   public void close() {
+    thaw();
     servers.forEach(HttpServer::close);
     fronts.forEach(front -> front.groups().close());
     fronts.forEach(front -> front.topics().close());

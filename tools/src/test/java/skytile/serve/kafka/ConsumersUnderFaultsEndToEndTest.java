@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,8 +29,8 @@ import skytile.world.LongRun;
 
 /**
  * Five stock clients read while exposures keep coming and nodes fail. It prints their pauses, and
- * holds those to the minute. On cores that nothing else uses, {@code -Dskytile.quiet=true} holds
- * them to the manual's 5 s after a kill and 15 s after a freeze or a cut.
+ * holds those to the manual's 15 s. On a machine that nothing else uses, {@code
+ * -Dskytile.quiet=true} holds them to its 5 s after a kill, as {@code bench-failover --kafka} does.
  */
 @LongRun
 class ConsumersUnderFaultsEndToEndTest {
@@ -61,6 +63,7 @@ class ConsumersUnderFaultsEndToEndTest {
             new StockConsumer(name, StarField.addressesOf(cluster.local().urls()), "alerts", dir)
                 .start());
       }
+      awaitAllBrokers(client);
       field.expose(2, 30);
       awaitAll(field);
 
@@ -69,6 +72,7 @@ class ConsumersUnderFaultsEndToEndTest {
         strike(field, node, cluster::kill, strikesLeader ? "killed leader" : "killed follower", 5);
         cluster.restart(node);
         cluster.local().awaitReady(node);
+        awaitAllBrokers(client);
         field.expose(1, 30);
         awaitAll(field);
       }
@@ -78,6 +82,7 @@ class ConsumersUnderFaultsEndToEndTest {
             field, node, cluster::pause, strikesLeader ? "frozen leader" : "frozen follower", 15);
         cluster.resume(node);
         cluster.local().awaitReady(node);
+        awaitAllBrokers(client);
         field.expose(1, 30);
         awaitAll(field);
       }
@@ -116,6 +121,7 @@ class ConsumersUnderFaultsEndToEndTest {
                     name, StarField.addressesOf(client.endpoints().nodes()), "alerts", dir)
                 .start());
       }
+      awaitAllBrokers(client);
       field.expose(2, 30);
       awaitAll(field);
       for (boolean strikesLeader : List.of(false, true)) {
@@ -123,6 +129,7 @@ class ConsumersUnderFaultsEndToEndTest {
         strike(field, node, sites::cutOff, strikesLeader ? "cut leader" : "cut follower", 15);
         sites.heal();
         awaitAllWell(client);
+        awaitAllBrokers(client);
         field.expose(1, 30);
         awaitAll(field);
       }
@@ -133,6 +140,21 @@ class ConsumersUnderFaultsEndToEndTest {
     Await.passing(
         StarField.PATIENCE,
         () -> assertThat(client.json("/v1/status").required("problems")).isEmpty());
+  }
+
+  /** Once every node names all three, the next alerts come only from their partitions' homes. */
+  private static void awaitAllBrokers(Client client) throws Exception {
+    for (URI node : client.endpoints().nodes()) {
+      Await.until("all brokers at " + node, StarField.PATIENCE, () -> brokersAt(node) == 3);
+    }
+  }
+
+  private static int brokersAt(URI node) {
+    try (var raw = new RawKafkaClient(node.getHost(), node.getPort())) {
+      return raw.ask(new MetadataRequestData(), 12, MetadataResponseData.class).brokers().size();
+    } catch (IOException notServing) {
+      return 0;
+    }
   }
 
   private Endpoints startAt(FarSites sites) throws IOException, InterruptedException {
@@ -181,7 +203,7 @@ class ConsumersUnderFaultsEndToEndTest {
       System.out.printf("%s: %s paused for %s ms%n", what, consumer, pause.toMillis());
       assertThat(pause)
           .as("%s, %s", what, consumer)
-          .isLessThan(Duration.ofSeconds(IS_QUIET ? limitSeconds : 60));
+          .isLessThan(Duration.ofSeconds(IS_QUIET ? limitSeconds : 15));
     }
     awaitAll(field);
   }

@@ -23,7 +23,8 @@ import org.apache.kafka.common.serialization.LongDeserializer;
 import skytile.world.Await;
 
 /**
- * One of five stock clients, which reads a topic in a consumer group with the manual's settings.
+ * One of five stock clients, which reads a topic in a consumer group with its stock timeouts. Only
+ * aiokafka needs the manual's.
  */
 final class StockConsumer implements AutoCloseable {
   static final List<String> CLIENTS =
@@ -82,10 +83,6 @@ final class StockConsumer implements AutoCloseable {
                 Kcat.FORMAT,
                 "-X",
                 "auto.offset.reset=earliest",
-                "-X",
-                "socket.timeout.ms=5000",
-                "-X",
-                "topic.metadata.refresh.interval.ms=5000",
                 "-G",
                 client,
                 topic)
@@ -193,17 +190,7 @@ final class StockConsumer implements AutoCloseable {
 
   private void poll() {
     Map<String, Object> settings =
-        Map.of(
-            "bootstrap.servers",
-            brokers,
-            "group.id",
-            client,
-            "auto.offset.reset",
-            "earliest",
-            "request.timeout.ms",
-            5000,
-            "metadata.max.age.ms",
-            5000);
+        Map.of("bootstrap.servers", brokers, "group.id", client, "auto.offset.reset", "earliest");
     try (var consumer =
         new KafkaConsumer<>(settings, new LongDeserializer(), new ByteBufferDeserializer())) {
       consumer.subscribe(List.of(topic));

@@ -1,6 +1,6 @@
 """CLIENT BROKERS TOPIC GROUP: writes records as kcat's "%p %o %k%R%s" does, until SIGTERM.
 
-The timeouts are those that the manual gives.
+The timeouts are the stock ones, but for aiokafka's, which has the manual's.
 """
 
 import asyncio
@@ -14,7 +14,6 @@ PYTHONS = {
     "bootstrap_servers": brokers.split(","),
     "group_id": group,
     "auto_offset_reset": "earliest",
-    "metadata_max_age_ms": 5000,
 }
 
 
@@ -32,8 +31,6 @@ def librdkafka():
             "bootstrap.servers": brokers,
             "group.id": group,
             "auto.offset.reset": "earliest",
-            "socket.timeout.ms": 5000,
-            "topic.metadata.refresh.interval.ms": 5000,
         }
     )
     consumer.subscribe([topic])
@@ -46,13 +43,8 @@ def librdkafka():
 def kafka_python():
     from kafka import KafkaConsumer
 
-    timeouts = {
-        "request_timeout_ms": 7000,
-        "session_timeout_ms": 6000,
-        "heartbeat_interval_ms": 2000,
-    }
     # It gives up at its start if a node that has skipped its warm-up takes 2 s to load classes.
-    consumer = KafkaConsumer(topic, **PYTHONS, **timeouts, api_version_auto_timeout_ms=30_000)
+    consumer = KafkaConsumer(topic, **PYTHONS, api_version_auto_timeout_ms=30_000)
     while not signals:
         for records in consumer.poll(200).values():
             for it in records:
@@ -63,7 +55,8 @@ def kafka_python():
 async def aiokafka():
     from aiokafka import AIOKafkaConsumer
 
-    async with AIOKafkaConsumer(topic, **PYTHONS, request_timeout_ms=5000) as consumer:
+    timeouts = {"request_timeout_ms": 5000, "metadata_max_age_ms": 5000}
+    async with AIOKafkaConsumer(topic, **PYTHONS, **timeouts) as consumer:
         while not signals:
             for records in (await consumer.getmany(timeout_ms=200)).values():
                 for it in records:
