@@ -92,6 +92,7 @@ public final class KafkaPauseBench {
       trap.spring();
       List<Double> pauses = play();
       out.printf(
+          Locale.ROOT,
           "%4d  %s%n",
           node,
           pauses.stream()
