@@ -32,6 +32,7 @@ import skytile.serve.kafka.BrokerView;
 import skytile.serve.kafka.Departures;
 import skytile.serve.kafka.HeardView;
 import skytile.serve.kafka.KafkaFront;
+import skytile.serve.kafka.SharedRefusals;
 import skytile.serve.topics.SurveyTopics;
 import skytile.world.FolderDisk;
 import skytile.world.Unavailable;
@@ -48,6 +49,7 @@ final class KafkaService {
   private KafkaService(
       SurveyFollower follower,
       NodeCountFolders counts,
+      SharedRefusals refusals,
       Supplier<BrokerView> view,
       Departures departures,
       CoordinatorStore store,
@@ -75,7 +77,8 @@ final class KafkaService {
             served,
             topics::refresh,
             groups,
-            topics.groups());
+            topics.groups(),
+            refusals);
   }
 
   /** The log's leader makes the view, and coordinates the consumer groups. */
@@ -101,6 +104,7 @@ final class KafkaService {
         new KafkaService(
             services.follower(),
             new NodeCountFolders(data.counts(), services.peers(), live),
+            SharedRefusals.among(services.peers(), live),
             view::current,
             view.departures(),
             new LoggedCoordinatorStore(world, log),
@@ -147,6 +151,7 @@ final class KafkaService {
         new KafkaService(
             follower,
             new NodeCountFolders(data.counts(), follower.peers(), List::of),
+            SharedRefusals.among(follower.peers(), List::of),
             () -> view,
             new Departures(world.loop()::nanoTime),
             store,

@@ -23,8 +23,8 @@ import skytile.wire.Wire;
  */
 @Tag("CommitsInDoubt")
 public record GroupDoubt(long afterExposure, List<Long> olderGroups, long hoursLeft) {
-  /** A stopped consumer has a weekend to come back. New groups repeat at most that much. */
-  public static final Duration LIFE = Duration.ofDays(3);
+  /** As long as any unused group is kept, so a forgotten one would have gone by its end. */
+  public static final Duration LIFE = Duration.ofDays(90);
 
   /** So that it fits one write. With more, every group counts as older. */
   private static final int MAX_OLDER_GROUPS = 50_000;
@@ -77,6 +77,10 @@ public record GroupDoubt(long afterExposure, List<Long> olderGroups, long hoursL
   /** The last exposure that this group cannot be owed, in a partition where it has no commit. */
   public long beganAfter(String group) {
     return olderGroups.contains(hashOf(ByteBuffer.wrap(group.getBytes(UTF_8)))) ? 0 : afterExposure;
+  }
+
+  public boolean isYoungerThan(Duration age) {
+    return LIFE.toHours() - hoursLeft < age.toHours();
   }
 
   public GroupDoubt anHourLater() {

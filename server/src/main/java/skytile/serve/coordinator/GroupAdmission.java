@@ -13,6 +13,7 @@ import org.apache.kafka.common.protocol.Errors;
 import skytile.limit.BytePace;
 import skytile.publish.topic.FutureWaits;
 import skytile.save.consumers.CoordinatorState.Entry;
+import skytile.save.consumers.GroupDoubt;
 
 /**
  * Bounds what each login adds to one coordinator, before that sees the request. A refusal there
@@ -30,7 +31,7 @@ public final class GroupAdmission {
   record Cap(int groups, long bytes, long slackBytes, Duration life) {}
 
   static final Cap ANONYMOUS = new Cap(2048, 8 << 20, 2 << 10, Duration.ofDays(7));
-  static final Cap DECLARED = new Cap(256, 2 << 20, 0, Duration.ofDays(90));
+  static final Cap DECLARED = new Cap(256, 2 << 20, 0, GroupDoubt.LIFE);
 
   /** For the members of a group that had none when its login became full. */
   private static final int MEMBERS_SLACK_BYTES = 4 << 10;
@@ -79,7 +80,7 @@ public final class GroupAdmission {
     long bytes;
 
     Account(String login) {
-      cap = login.isEmpty() ? ANONYMOUS : DECLARED;
+      cap = capOf(login);
     }
   }
 
@@ -90,6 +91,10 @@ public final class GroupAdmission {
   GroupAdmission(LongSupplier nanoTime, int memoryMib) {
     assignments = new AssignmentRoom(memoryMib);
     this.nanoTime = nanoTime;
+  }
+
+  static Cap capOf(String login) {
+    return login.isEmpty() ? ANONYMOUS : DECLARED;
   }
 
   /**

@@ -1,5 +1,6 @@
 package skytile.serve.coordinator;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -40,13 +41,15 @@ public final class Inheritance {
     }
   }
 
-  public Optional<GroupDoubt> doubt() {
-    return log.doubt();
+  /** It lasts as long as that group would have been kept unused, had the copy had it. */
+  public Optional<GroupDoubt> doubtAbout(String group) {
+    Duration life = GroupAdmission.capOf(GroupEntries.loginOf(group)).life();
+    return log.doubt().filter(it -> it.isYoungerThan(life));
   }
 
   /** Also deletes those of the unused groups that are still sealed. */
   void passAnHour(List<String> unused) {
-    doubt().ifPresent(it -> log.put(it.anHourLater().entry()));
+    log.doubt().ifPresent(it -> log.put(it.anHourLater().entry()));
     unused.stream()
         .filter(it -> it.startsWith(GroupEntries.NOBODY))
         .map(it -> GroupEntries.sealedKey(it.substring(GroupEntries.NOBODY.length())))

@@ -100,7 +100,7 @@ final class FetchedPartition {
     if (!topic.equals(fetch.front().led(name, partition))) {
       throw new Unavailable("the topic has just been made again");
     }
-    fetch.open().refuse(asked(), ends.get());
+    fetch.open().refusals().refused(asked(), ends.get());
     throw Errors.OFFSET_OUT_OF_RANGE.exception();
   }
 

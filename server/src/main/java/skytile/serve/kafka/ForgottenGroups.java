@@ -1,14 +1,12 @@
 package skytile.serve.kafka;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.network.ClientInformation;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.apache.kafka.common.requests.RequestContext;
 import skytile.publish.offsets.Ancestry;
 import skytile.publish.offsets.StandIns;
 import skytile.save.consumers.GroupDoubt;
@@ -27,15 +25,14 @@ final class ForgottenGroups {
 
   private ForgottenGroups() {}
 
-  /** By topic. A group that has no member is only being looked at, and is shown as it is. */
+  /** By topic. A group needs no member for it, since a consumer may assign its own partitions. */
   static ToLongFunction<String> startOf(
       String group, OffsetFetchResponseGroup found, KafkaFront front, LoginsGroups groups) {
-    Optional<GroupDoubt> doubt = groups.coordinator().inheritance().doubt();
-    if (doubt.isEmpty() || !lacksACommit(found) || !mayHaveMembers(group, groups)) {
+    Optional<GroupDoubt> doubt = groups.coordinator().inheritance().doubtAbout(group);
+    if (doubt.isEmpty() || !lacksACommit(found)) {
       return _ -> OffsetFetchResponse.INVALID_OFFSET;
     }
-    ClientInformation client = groups.context().clientInformation;
-    if (!FETCHES_FIRST.matcher(client.softwareName() + " " + client.softwareVersion()).find()) {
+    if (!fetchesFirst(groups.context())) {
       return _ -> BEGINNING;
     }
     Ancestry ancestry = groups.await(front.topics().ancestry());
@@ -54,16 +51,10 @@ final class ForgottenGroups {
         .anyMatch(it -> it.committedOffset() < 0);
   }
 
-  /** Each of the two calls knows the groups of one protocol. */
-  private static boolean mayHaveMembers(String group, LoginsGroups groups) {
-    List<String> ids = List.of(group);
-    var classic = groups.await(groups.service().describeGroups(groups.context(), ids)).getFirst();
-    var modern =
-        groups.await(groups.service().consumerGroupDescribe(groups.context(), ids)).getFirst();
-    return !classic.members().isEmpty()
-        || !modern.members().isEmpty()
-        || Stream.of(classic.errorCode(), modern.errorCode())
-            .map(Errors::forCode)
-            .anyMatch(it -> it != Errors.NONE && it != Errors.GROUP_ID_NOT_FOUND);
+  /** kafka-python names its software only to the node that it asks first. */
+  private static boolean fetchesFirst(RequestContext request) {
+    ClientInformation client = request.clientInformation;
+    return FETCHES_FIRST.matcher(client.softwareName() + " " + client.softwareVersion()).find()
+        || request.clientId().startsWith("kafka-python-");
   }
 }

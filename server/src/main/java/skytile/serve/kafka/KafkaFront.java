@@ -33,7 +33,8 @@ public record KafkaFront(
     ServedTopics topics,
     Runnable refreshTopics,
     ConsumerGroups groups,
-    KafkaLogins logins)
+    KafkaLogins logins,
+    SharedRefusals refusals)
     implements OtherProtocol {
   /** It is here so that it is served from the start, before any fetch. */
   static final Counter SENT =

@@ -85,7 +85,7 @@ final class KafkaSession implements AutoCloseable {
     stale = new StaleView(front.departures());
     window = new FetchWindow(limits.firstFetchBytes(), System::nanoTime);
     client = connection;
-    partitions = new OpenPartitions(client, limits.input());
+    partitions = new OpenPartitions(client, limits.input(), front.refusals());
     slot = limits.connections().take(client, 1);
   }
 
@@ -160,7 +160,7 @@ final class KafkaSession implements AutoCloseable {
     if (login.group().isPresent()) {
       close();
       client = new InGroup(connection, login.group().get().origin());
-      partitions = new OpenPartitions(client, limits.input());
+      partitions = new OpenPartitions(client, limits.input(), front.refusals());
       slot = limits.connections().take(client, 1);
     }
     return reply;
@@ -168,6 +168,7 @@ final class KafkaSession implements AutoCloseable {
 
   private ApiMessage serve(KafkaRequest request, String name, KafkaAnswer answer) {
     front.catchUpUnlessKnown(request.topics().map(front.topics()::find));
+    partitions.refusals().begin(address.getHostAddress(), request.header().clientId());
     return switch (request.body()) {
       case MetadataRequest it -> new MetadataAnswers(front, view()).metadata(it, answer);
       case FindCoordinatorRequest it -> new MetadataAnswers(front, view()).coordinator(it);
@@ -213,6 +214,7 @@ final class KafkaSession implements AutoCloseable {
     FetchResponseData response =
         new Fetching(front, limits, partitions, answer, maxBytes, deadlineNanos)
             .run(request, abandoned);
+    partitions.refusals().share();
     pace.ifPresent(it -> it.charge(answer.reserved()));
     window.sent(answer.reserved());
     return response;

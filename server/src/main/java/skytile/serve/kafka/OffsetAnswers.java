@@ -56,7 +56,9 @@ final class OffsetAnswers {
           if (request.duplicatePartitions().contains(partitionOf(topic.name(), asked))) {
             throw Errors.INVALID_REQUEST.exception();
           }
-          keepTrying(() -> fill(found, topic.name(), asked));
+          safeEndOf(topic.name(), asked)
+              .ifPresentOrElse(
+                  found::setOffset, () -> keepTrying(() -> fill(found, topic.name(), asked)));
         } catch (RuntimeException e) {
           found.setErrorCode(PartitionErrors.codeOf(e));
         }
@@ -65,6 +67,13 @@ final class OffsetAnswers {
       answer.topics().add(ofTopic);
     }
     return answer;
+  }
+
+  private Optional<Long> safeEndOf(String topic, ListOffsetsPartition asked) {
+    return asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP
+            && front.find(topic, asked.partitionIndex()).isPresent()
+        ? open.refusals().endOf(partitionOf(topic, asked))
+        : Optional.empty();
   }
 
   private void keepTrying(Runnable step) {
@@ -83,7 +92,10 @@ final class OffsetAnswers {
     }
   }
 
-  /** A client that gives up closes its connection, and so would lose its {@link Refusals}. */
+  /**
+   * A client that gives up closes its connection, and so would lose where its {@link Refusals}
+   * lead.
+   */
   private boolean mayWait() {
     return System.nanoTime() - beganNanos < PATIENCE.toNanos()
         && !abandoned.isDone()
@@ -96,14 +108,10 @@ final class OffsetAnswers {
 
   private void fill(ListOffsetsPartitionResponse found, String name, ListOffsetsPartition asked) {
     int partition = asked.partitionIndex();
-    Optional<Long> safeEnd = open.refusals().endOf(partitionOf(name, asked));
-    if (asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP && safeEnd.isPresent()) {
-      found.setOffset(safeEnd.get());
-      return;
-    }
     ServedTopic topic = front.require(name, partition);
     if (asked.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
       found.setOffset(topic.offsetsThrough(0, deadlineNanos).start());
+      open.refusals().askedForStart(partitionOf(name, asked));
     } else if (asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
       found.setOffset(fresh.of(topic).end(partition));
     } else if (asked.timestamp() >= 0) {

@@ -8,7 +8,6 @@ import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
-import skytile.publish.offsets.SafeEnds;
 import skytile.publish.topic.RecordReader;
 import skytile.publish.topic.ServedTopic;
 
@@ -25,7 +24,7 @@ final class OpenPartitions implements AutoCloseable {
 
   private record Kept(ServedTopic topic, RecordReader reader, long usedNanos) {}
 
-  private final Refusals refusals = new Refusals(System::nanoTime);
+  private final Refusals refusals;
   private final Holder client;
   private final Limiter input;
   private final Map<TopicPartition, Kept> readers = new HashMap<>();
@@ -33,7 +32,8 @@ final class OpenPartitions implements AutoCloseable {
   /** Each covers twice as many entries as the one before, and the first covers one. */
   private final Deque<Limiter.Permit> permits = new ArrayDeque<>();
 
-  OpenPartitions(Holder client, Limiter input) {
+  OpenPartitions(Holder client, Limiter input, SharedRefusals shared) {
+    refusals = new Refusals(System::nanoTime, shared, this::makeRoom);
     this.client = client;
     this.input = input;
   }
@@ -65,12 +65,6 @@ final class OpenPartitions implements AutoCloseable {
     if (kept != null) {
       kept.reader.close();
     }
-  }
-
-  /** Notes a fetch that was out of range. It may throw {@code Unavailable}. */
-  void refuse(TopicPartition partition, SafeEnds ends) {
-    makeRoom();
-    refusals.refused(partition, ends);
   }
 
   Refusals refusals() {

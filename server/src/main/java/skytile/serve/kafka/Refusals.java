@@ -1,16 +1,29 @@
 package skytile.serve.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import skytile.cluster.Timeouts;
 import skytile.publish.offsets.SafeEnds;
+import skytile.publish.topic.FutureWaits;
+import skytile.serve.kafka.SharedRefusals.Owed;
+import skytile.serve.kafka.SharedRefusals.Refusal;
+import skytile.serve.kafka.SharedRefusals.TellRefusals;
 
 /**
  * One connection's fetches that were out of range. A stock consumer then asks for the end, and
- * would skip all before it. So it is told of an end at which it skips nothing.
+ * would skip all before it. So it is told of an end at which it skips nothing, here or through the
+ * {@link SharedRefusals}.
  *
  * <p>If a rebalance comes between its question and the answer, librdkafka fetches from its commit,
  * and half a second later asks again and jumps to that end. So the doubt outlasts such a fetch.
@@ -21,24 +34,52 @@ final class Refusals {
 
   static final Duration ASKS_AGAIN_WITHIN = Duration.ofSeconds(10);
 
-  private sealed interface Doubt {
-    long end();
-  }
+  private sealed interface Doubt {}
 
-  private record Refused(long earliest, long end, long atNanos) implements Doubt {}
+  private record Refused(long earliest, Refusal told, long atNanos) implements Doubt {}
 
   /** It has gone on from another offset than the one that it was to be told. */
   private record Moved(long end, long atNanos) implements Doubt {}
 
-  private final LongSupplier nanos;
-  private final Map<TopicPartition, Doubt> doubts = new HashMap<>();
+  /** It has asked where to start, and may be the client that another connection has refused. */
+  private record Inherited(Refusal refusal, boolean askedForStart) implements Doubt {}
 
-  Refusals(LongSupplier nanos) {
+  private final LongSupplier nanos;
+  private final SharedRefusals shared;
+  private final Runnable makeRoom;
+  private final Map<TopicPartition, Doubt> doubts = new HashMap<>();
+  private final List<Refusal> opened = new ArrayList<>();
+  private final List<Refusal> settled = new ArrayList<>();
+  private long client;
+
+  /** It makes room before each entry, so any call that adds one may throw {@code Unavailable}. */
+  Refusals(LongSupplier nanos, SharedRefusals shared, Runnable makeRoom) {
     this.nanos = nanos;
+    this.shared = shared;
+    this.makeRoom = makeRoom;
+  }
+
+  /** Comes before each request, with all that tells its client from others. */
+  void begin(String address, String clientId) {
+    client = hashOf(address + " " + clientId);
+  }
+
+  /** Comes before its answer, and blocks until the other nodes know of the refusals in that. */
+  void share() {
+    if (!opened.isEmpty() || !settled.isEmpty()) {
+      var heard = shared.tell(new TellRefusals(List.copyOf(opened), List.copyOf(settled)));
+      FutureWaits.forAny(List.of(heard), opened.isEmpty() ? 0 : Timeouts.LATE.toNanos());
+      opened.clear();
+      settled.clear();
+    }
   }
 
   void refused(TopicPartition partition, SafeEnds ends) {
-    doubts.put(partition, new Refused(ends.earliest(), ends.latest(), nanos.getAsLong()));
+    var told =
+        new Refusal(askerOf(partition), ends.latest(), ThreadLocalRandom.current().nextLong());
+    settle(partition);
+    put(partition, new Refused(ends.earliest(), told, nanos.getAsLong()));
+    opened.add(told);
   }
 
   /**
@@ -46,23 +87,38 @@ final class Refusals {
    * to the partition's start has reset by the other policy.
    */
   long fetched(TopicPartition partition, long offset, long start) {
-    if (!(doubts.get(partition) instanceof Refused doubt)) {
+    if (!(settle(partition) instanceof Refused doubt)) {
       return offset;
     }
-    if (offset == start || offset == doubt.end) {
-      doubts.remove(partition);
-    } else {
+    if (offset != start && offset != doubt.told.end()) {
       doubts.put(partition, new Moved(offset, nanos.getAsLong()));
     }
     return offset == start ? doubt.earliest : offset;
   }
 
-  /** What it must be told in place of the true end. */
+  void askedForStart(TopicPartition partition) {
+    if (doubts.get(partition) == null || doubts.get(partition) instanceof Inherited) {
+      var _ = inherit(partition, true);
+    }
+  }
+
+  /**
+   * What it must be told in place of the true end. A client that asks for both ends only looks,
+   * since a reset asks for one.
+   */
   Optional<Long> endOf(TopicPartition partition) {
     doubts
         .values()
         .removeIf(it -> it instanceof Moved at && !isWithin(ASKS_AGAIN_WITHIN, at.atNanos));
-    return Optional.ofNullable(doubts.get(partition)).map(Doubt::end);
+    return switch (doubts.get(partition)) {
+      case Refused it -> Optional.of(it.told.end());
+      case Moved it -> Optional.of(it.end);
+      case Inherited it when it.askedForStart -> {
+        doubts.remove(partition);
+        yield Optional.empty();
+      }
+      case null, default -> inherit(partition, false);
+    };
   }
 
   boolean awaitsQuestion() {
@@ -74,8 +130,43 @@ final class Refusals {
     return doubts.size();
   }
 
+  /** Those that are open stay among the shared ones. */
   void clear() {
     doubts.clear();
+  }
+
+  private Optional<Long> inherit(TopicPartition partition, boolean askedForStart) {
+    Optional<Owed> owed = shared.owedTo(askerOf(partition));
+    owed.ifPresentOrElse(
+        it -> put(partition, new Inherited(it.toSettle(), askedForStart)),
+        () -> doubts.remove(partition));
+    return owed.map(Owed::end);
+  }
+
+  /** Removes the partition's doubt if it is a shared one, and gives what was there. */
+  private @Nullable Doubt settle(TopicPartition partition) {
+    Doubt doubt = doubts.get(partition);
+    switch (doubt) {
+      case Refused it -> settled.add(it.told);
+      case Inherited it -> settled.add(it.refusal);
+      case null, default -> {
+        return doubt;
+      }
+    }
+    return doubts.remove(partition);
+  }
+
+  private void put(TopicPartition partition, Doubt doubt) {
+    makeRoom.run();
+    doubts.put(partition, doubt);
+  }
+
+  private long askerOf(TopicPartition partition) {
+    return hashOf(partition + " " + client);
+  }
+
+  private static long hashOf(String text) {
+    return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getLeastSignificantBits();
   }
 
   private boolean isWithin(Duration time, long ofNanos) {

@@ -78,17 +78,20 @@ class CommitCopyTest {
   }
 
   @Test
-  void aDoubtOutlastsTheNextRestoreAndEndsOnlyWithTheHoursThatPass() {
+  void aDoubtOutlastsTheNextRestoreAndEndsOnlyOnceAnUnusedGroupWouldHaveGone() {
     List<Entry> first = CommitCopy.of(1, 5, List.of()).toFound(7, 0);
     CoordinatorLog log = logOf(CommitCopy.of(2, 9, first).toFound(9, 0));
     Inheritance inheritance = new Inheritance(log, _ -> {});
 
-    for (int hour = 0; hour < GroupDoubt.LIFE.toHours(); hour++) {
-      assertThat(inheritance.doubt()).map(GroupDoubt::afterExposure).contains(5L);
+    for (int hour = 0; hour < GroupAdmission.DECLARED.life().toHours(); hour++) {
+      assertThat(inheritance.doubtAbout("fink/g")).map(GroupDoubt::afterExposure).contains(5L);
+      assertThat(inheritance.doubtAbout("/g").isPresent())
+          .as("for an anonymous group, after %s hours", hour)
+          .isEqualTo(hour < GroupAdmission.ANONYMOUS.life().toHours());
       inheritance.passAnHour(List.of());
     }
 
-    assertThat(inheritance.doubt()).isEmpty();
+    assertThat(log.doubt()).isEmpty();
   }
 
   @Test

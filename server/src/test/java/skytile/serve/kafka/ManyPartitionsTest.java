@@ -118,7 +118,7 @@ class ManyPartitionsTest {
   void whatIsKeptForPartitionsCountsAndIsGivenBack() {
     Limiter input = new Limiter("input", 64 << 10);
     ServedTopic topic = fronts.front(0).topics().find("t0").orElseThrow();
-    try (var open = new OpenPartitions(Holder.NODE, input)) {
+    try (var open = new OpenPartitions(Holder.NODE, input, fronts.front(0).refusals())) {
       IntStream.range(0, PARTITIONS).forEach(it -> open.keep(topic, it));
       assertThat(input.used()).isZero();
 
@@ -132,8 +132,9 @@ class ManyPartitionsTest {
                   IntStream.range(0, PARTITIONS)
                       .forEach(
                           it ->
-                              open.refuse(
-                                  new TopicPartition(topic.name(), it), new SafeEnds(0, 0))))
+                              open.refusals()
+                                  .refused(
+                                      new TopicPartition(topic.name(), it), new SafeEnds(0, 0))))
           .isInstanceOf(Unavailable.class);
     }
     assertThat(input.used()).isZero();

@@ -2,6 +2,7 @@ package skytile.serve.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import skytile.publish.offsets.SafeEnds;
@@ -10,7 +11,74 @@ class RefusalsTest {
   private static final TopicPartition PARTITION = new TopicPartition("alerts", 0);
 
   private long nanos;
-  private final Refusals refusals = new Refusals(() -> nanos);
+  private final SharedRefusals shared =
+      new SharedRefusals(() -> nanos, _ -> CompletableFuture.completedFuture(true));
+  private final Refusals refusals = connectionOf("host", "client");
+
+  private Refusals connectionOf(String address, String clientId) {
+    var connection = new Refusals(() -> nanos, shared, () -> {});
+    connection.begin(address, clientId);
+    return connection;
+  }
+
+  private void refuseOnAConnectionThatBreaks(long end) {
+    Refusals broken = connectionOf("host", "client");
+    broken.refused(PARTITION, new SafeEnds(end, end));
+    broken.share();
+    broken.clear();
+  }
+
+  @Test
+  void clientsThatLookAlikeAreEachToldAnEndThatIsSafeForAllWhoAreLeft() {
+    refuseOnAConnectionThatBreaks(300);
+    refuseOnAConnectionThatBreaks(100);
+
+    for (int each = 0; each < 2; each++) {
+      Refusals next = connectionOf("host", "client");
+      assertThat(next.endOf(PARTITION)).contains(100L);
+      next.fetched(PARTITION, 100, 0);
+      next.share();
+    }
+
+    assertThat(refusals.endOf(PARTITION)).isEmpty();
+  }
+
+  @Test
+  void neitherAnotherClientNorOneThatOnlyLooksIsMisledOrSettlesIt() {
+    refuseOnAConnectionThatBreaks(100);
+
+    assertThat(connectionOf("other", "client").endOf(PARTITION)).isEmpty();
+    assertThat(connectionOf("host", "other").endOf(PARTITION)).isEmpty();
+    assertThat(refusals.endOf(new TopicPartition("alerts", 1))).isEmpty();
+    refusals.askedForStart(PARTITION);
+    assertThat(refusals.endOf(PARTITION)).isEmpty();
+    refusals.fetched(PARTITION, 100, 0);
+    refusals.share();
+
+    assertThat(refusals.endOf(PARTITION)).contains(100L);
+    nanos += SharedRefusals.LIFE.toNanos();
+    assertThat(refusals.endOf(PARTITION)).isEmpty();
+  }
+
+  @Test
+  void oneThatGoesToTheStartOnAnotherConnectionIsLedPastNothing() {
+    refuseOnAConnectionThatBreaks(100);
+
+    refusals.askedForStart(PARTITION);
+    assertThat(refusals.fetched(PARTITION, 0, 0)).isZero();
+    refusals.share();
+
+    assertThat(refusals.endOf(PARTITION)).isEmpty();
+  }
+
+  @Test
+  void theOldestOfTooManyGivesWay() {
+    for (int end = 0; end <= SharedRefusals.MAX_OPEN; end++) {
+      refuseOnAConnectionThatBreaks(end);
+    }
+
+    assertThat(refusals.endOf(PARTITION)).contains(1L);
+  }
 
   @Test
   void theTrueEndIsToldAgainOnceTheConsumerHasGoneToTheSafeOne() {

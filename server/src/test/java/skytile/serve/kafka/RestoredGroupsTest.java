@@ -6,11 +6,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -162,12 +166,62 @@ class RestoredGroupsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"latest, 3", "earliest, 1"})
+  void aForgottenGroupThatAssignsItsOwnPartitionsGetsItsDue(String policy, int from)
+      throws Exception {
+    expose(4);
+    restore(2, 3);
+    expose(2);
+    try (var consumer = fronts.consumer(Map.of("group.id", "g", "auto.offset.reset", policy))) {
+      consumer.assign(ALL);
+      assertHasAllFrom(new ConsumedRecords().readAtLeast((6 - from) * 60, consumer), from);
+    }
+  }
+
+  /** The client's first half is played by hand, so that its node dies at just that moment. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aConsumerWhoseNodeDiesAfterTheRefusalSkipsNothing(boolean atAStandIn) throws Exception {
+    expose(4);
+    survey.forkAfter(3);
+    expose(2);
+    StandIns standIns = StandIns.of(TopicOrigin.FOUNDING, survey.ancestry().join());
+    long offset = atAStandIn ? standIns.after(2).orElseThrow() : standIns.rangeStart() + 9999;
+    var topic =
+        new FetchTopic()
+            .setTopic("alerts")
+            .setPartitions(List.of(new FetchPartition().setFetchOffset(offset)));
+    try (var first = new RawKafkaClient(fronts.port(0))) {
+      var fetch = new FetchRequestData().setTopics(List.of(topic));
+      Await.until(
+          "the refusal",
+          () ->
+              first
+                      .ask(fetch, 12, FetchResponseData.class)
+                      .responses()
+                      .getFirst()
+                      .partitions()
+                      .getFirst()
+                      .errorCode()
+                  == Errors.OFFSET_OUT_OF_RANGE.code());
+      fronts.kill(0);
+    }
+
+    try (var consumer =
+        fronts.consumer(Map.of("client.id", "raw", "auto.offset.reset", "latest"))) {
+      consumer.assign(List.of(ALL.getFirst()));
+      assertThat(new ConsumedRecords().readAtLeast(1, consumer).readToEnd(consumer).values(0))
+          .isEqualTo(survey.values(0, ALL.size(), atAStandIn ? 3 : 1));
+    }
+  }
+
   @Test
-  void whoeverOnlyLooksSeesNoCommitAndTheTrueEnd() {
+  void aToolSeesNoCommitAndWhoeverSeeksToTheEndGetsTheTrueOne() throws Exception {
     expose(4);
     restore(2, 4);
+    assertThat(commits()).isEmpty();
     try (var consumer = fronts.consumer(Map.of("group.id", "g"))) {
-      assertThat(consumer.committed(Set.copyOf(ALL)).values()).containsOnlyNulls();
       consumer.assign(ALL);
       consumer.seekToEnd(ALL);
       assertThat(consumer.endOffsets(ALL))

@@ -126,7 +126,8 @@ public final class TestFronts implements AutoCloseable {
               topics,
               () -> unheard.ifPresent(topics::serve),
               groups,
-              logins);
+              logins,
+              new SharedRefusals(System::nanoTime, this::tellAll));
       fronts.add(front);
       KafkaLimits own = limits.get();
       OtherProtocol kafka =
@@ -145,6 +146,11 @@ public final class TestFronts implements AutoCloseable {
     }
     view = new BrokerView("test", brokers, 0);
     serve(TopicDefinition.ALERTS);
+  }
+
+  private CompletableFuture<?> tellAll(SharedRefusals.TellRefusals news) {
+    fronts.forEach(front -> front.refusals().hear(news));
+    return CompletableFuture.completedFuture(true);
   }
 
   static KafkaLimits usualLimits() {
