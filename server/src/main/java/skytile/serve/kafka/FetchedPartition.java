@@ -93,7 +93,9 @@ final class FetchedPartition {
 
   /** To wait past the end would skip the alerts that fill the difference. */
   private void requireInRange(ServedTopic topic, PartitionOffsets offsets) {
-    Optional<SafeEnds> ends = Resumption.ofRefused(offsets, partition, offset);
+    Optional<SafeEnds> ends =
+        Resumption.ofRefused(offsets, partition, offset)
+            .or(() -> fetch.open().roundedSeeks().ofRefused(offsets, asked(), offset));
     if (ends.isEmpty()) {
       return;
     }
@@ -113,8 +115,7 @@ final class FetchedPartition {
       return new Step.Stopped();
     }
     batches.addMarker(gap.nextOffset() - 1);
-    offset = gap.nextOffset();
-    return new Step.Added();
+    return advanceTo(gap.nextOffset());
   }
 
   /** It makes room for the most that the records can take, and gives back what they do not. */
@@ -152,7 +153,12 @@ final class FetchedPartition {
               .formatted(name, ready.get(added).key(), place.exposureId(), limitBytes));
     }
     reader.pass(count);
-    offset += count;
+    return advanceTo(offset + count);
+  }
+
+  private Step advanceTo(long next) {
+    offset = next;
+    fetch.open().roundedSeeks().reached(asked(), next);
     return new Step.Added();
   }
 }

@@ -25,6 +25,7 @@ final class OpenPartitions implements AutoCloseable {
   private record Kept(ServedTopic topic, RecordReader reader, long usedNanos) {}
 
   private final Refusals refusals;
+  private final RoundedSeeks roundedSeeks = new RoundedSeeks(this::makeRoom);
   private final Holder client;
   private final Limiter input;
   private final Map<TopicPartition, Kept> readers = new HashMap<>();
@@ -71,6 +72,10 @@ final class OpenPartitions implements AutoCloseable {
     return refusals;
   }
 
+  RoundedSeeks roundedSeeks() {
+    return roundedSeeks;
+  }
+
   /** Closes those that no recent fetch has named. */
   void closeUnused() {
     long now = System.nanoTime();
@@ -94,6 +99,7 @@ final class OpenPartitions implements AutoCloseable {
   @Override
   public void close() {
     refusals.clear();
+    roundedSeeks.clear();
     closeReaders();
   }
 
@@ -111,7 +117,7 @@ final class OpenPartitions implements AutoCloseable {
   }
 
   private int entries() {
-    return readers.size() + refusals.size();
+    return readers.size() + refusals.size() + roundedSeeks.size();
   }
 
   private static int coveredBy(int permits) {

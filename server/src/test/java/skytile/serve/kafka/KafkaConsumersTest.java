@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -31,7 +32,6 @@ import skytile.publish.offsets.TopicOrigin;
 import skytile.publish.topic.TopicDefinition;
 import skytile.publish.topic.ValueFormat;
 import skytile.world.Await;
-import skytile.world.KnownBug;
 
 /** Stock consumers read a made-up survey from three fronts, through forks and lost nodes. */
 class KafkaConsumersTest {
@@ -246,7 +246,6 @@ class KafkaConsumersTest {
   }
 
   @Test
-  @KnownBug(value = "javascript-client-commits-past-the-end", fails = "alerts after it has resumed")
   void aProgramThatKeepsAHighOffsetAsADoubleSkipsNothing() throws Exception {
     fronts.serve(madeAt(1_800_000_000_000L, 1));
     TopicPartition only = new TopicPartition("own", 0);
@@ -264,6 +263,27 @@ class KafkaConsumersTest {
           .as("alerts after it has resumed")
           .containsAll(survey.values(0, 1, 2));
     }
+  }
+
+  @Test
+  void anExactProgramThatResetsNothingResumesAtEveryHighOffset() throws Exception {
+    fronts.serve(madeAt(1_800_000_000_000L, 1));
+    TopicPartition only = new TopicPartition("own", 0);
+    survey.expose(70, 20);
+    List<Integer> stopped = new ArrayList<>();
+    for (int rank = 0; rank < 70; rank++) {
+      try (var consumer =
+          fronts.consumer(Map.of("auto.offset.reset", "none", "fetch.max.wait.ms", 1))) {
+        consumer.assign(List.of(only));
+        long offset = consumer.beginningOffsets(List.of(only)).get(only) + rank;
+        consumer.seek(only, offset);
+        assertThat(new ConsumedRecords().readAtLeast(1, consumer).of(0).getFirst().offset())
+            .isEqualTo(offset);
+      } catch (OffsetOutOfRangeException refused) {
+        stopped.add(rank);
+      }
+    }
+    assertThat(stopped).as("the ranks at which it stops").isEmpty();
   }
 
   @Test
