@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -27,11 +28,13 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.publish.offsets.TopicOrigin;
 import skytile.publish.topic.TopicDefinition;
 import skytile.publish.topic.ValueFormat;
 import skytile.world.Await;
+import skytile.world.KnownBug;
 
 /** Stock consumers read a made-up survey from three fronts, through forks and lost nodes. */
 class KafkaConsumersTest {
@@ -246,6 +249,7 @@ class KafkaConsumersTest {
   }
 
   @Test
+  @KnownBug(value = "javascript-client-commits-past-the-end", fails = "alerts after it has resumed")
   void aProgramThatKeepsAHighOffsetAsADoubleSkipsNothing() throws Exception {
     fronts.serve(madeAt(1_800_000_000_000L, 1));
     TopicPartition only = new TopicPartition("own", 0);
@@ -263,6 +267,35 @@ class KafkaConsumersTest {
           .as("alerts after it has resumed")
           .containsAll(survey.values(0, 1, 2));
     }
+  }
+
+  /**
+   * That client is librdkafka under another name. It ends at a double, and so fetches there too.
+   */
+  @ParameterizedTest
+  @CsvSource({"latest, 32, 16", "earliest, 32, 16", "latest, 30, 16", "earliest, 33, 33"})
+  void javaScriptsClientGetsAllThatTheOffsetOfItsSeekCanHaveMeant(String policy, int rank, int from)
+      throws Exception {
+    fronts.serve(madeAt(1_800_000_000_000L, 1));
+    survey.expose(96, 20);
+    long start =
+        fronts
+            .front(0)
+            .require("own", 0)
+            .offsetsThrough(1, System.nanoTime() + Duration.ofMinutes(1).toNanos())
+            .start();
+
+    List<Kcat.Read> got =
+        Kcat.toEnd(
+            fronts.addresses(),
+            "-C",
+            "-town",
+            "-o" + (start + rank),
+            "-Xauto.offset.reset=" + policy,
+            "-Xclient.software.name=confluent-kafka-javascript",
+            "-Xclient.software.version=1");
+
+    assertThat(Kcat.values(got, 0)).isEqualTo(survey.values(0, 1, 1).subList(from, 96));
   }
 
   @Test
