@@ -78,7 +78,6 @@ public final class RunningCoordinator implements AutoCloseable {
   private final GroupAdmission admission;
   private final Inheritance inheritance;
   private final SureOffsets sureOffsets = new SureOffsets();
-  private final CommitsByAddress byAddress = new CommitsByAddress();
   private final GroupCoordinator service;
   private List<ServedTopic> told = List.of();
   private long tellings;
@@ -123,10 +122,6 @@ public final class RunningCoordinator implements AutoCloseable {
 
   public Inheritance inheritance() {
     return inheritance;
-  }
-
-  public CommitsByAddress byAddress() {
-    return byAddress;
   }
 
   public SureOffsets sureOffsets() {

@@ -94,10 +94,6 @@ record CommitAnswers(KafkaFront front, LoginsGroups groups) {
       for (var it : topic.partitions()) {
         var commit = new Commit(topic.name(), it.partitionIndex(), it.committedOffset(), "");
         groups.coordinator().sureOffsets().note(request.groupId(), request.memberId(), commit);
-        groups
-            .coordinator()
-            .byAddress()
-            .note(groups.context().clientAddress, request.groupId(), commit);
       }
     }
   }
@@ -148,12 +144,7 @@ record CommitAnswers(KafkaFront front, LoginsGroups groups) {
   }
 
   private long resumptionOf(String group, String topic, int partition, long committed) {
-    long own =
-        groups
-            .coordinator()
-            .byAddress()
-            .of(groups.context().clientAddress, group, topic, partition, committed);
-    long sure = groups.coordinator().sureOffsets().of(group, topic, partition, own);
+    long sure = groups.coordinator().sureOffsets().of(group, topic, partition, committed);
     return Resumption.ofCommit(front, topic, partition, sure);
   }
 }

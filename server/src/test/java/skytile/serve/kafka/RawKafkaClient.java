@@ -23,11 +23,6 @@ final class RawKafkaClient implements AutoCloseable {
   }
 
   RawKafkaClient(String host, int port) throws IOException {
-    this("127.0.0.1", host, port);
-  }
-
-  RawKafkaClient(String from, String host, int port) throws IOException {
-    socket.bind(new InetSocketAddress(from, 0));
     socket.setReceiveBufferSize(16 << 10);
     socket.setSoTimeout(120_000);
     socket.connect(new InetSocketAddress(host, port));
