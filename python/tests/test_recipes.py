@@ -150,7 +150,10 @@ def test_a_toms_settings_start_the_consumer_while_a_node_hangs(cluster, recipe):
             awaited.discard(int(next(lines).split()[0]))
 
 
-def test_the_kafka_guides_consumer_skips_nothing_without_one_registry_or_all(cluster):
+def test_the_kafka_guides_consumer_skips_nothing_without_one_registry_or_all(
+    cluster, tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
     page = (ROOT / "docs/subscribers/kafka.md").read_text(encoding="utf-8")
     (code,) = re.findall(r"^```python\n(.*?)^```", page, re.DOTALL | re.MULTILINE)
     cluster.save(field(74, 50))

@@ -42,14 +42,22 @@ public record CommitCopy(
 
   /** Those of the group with this stored id. */
   public record GroupCommits(String id, List<Commit> commits) {
-    boolean isAnonymous() {
-      return id.startsWith("/");
+    boolean isOpenToAll() {
+      return id.startsWith("/") && !isSecret(id);
     }
   }
 
   /** One partition's. */
   @Tag("CopiedCommit")
   public record Commit(String topic, int partition, long offset, String metadata) {}
+
+  /**
+   * Whether a group with this stored id is anonymous, and is named to nobody. Its id is all that
+   * keeps strangers from committing for it.
+   */
+  public static boolean isSecret(String id) {
+    return id.startsWith("/secret-");
+  }
 
   /** From the entries of a store, at a moment when this exposure was the last decided one. */
   static CommitCopy of(long timeline, long lastDecided, List<Entry> entries) {
@@ -113,16 +121,16 @@ public record CommitCopy(
     return List.copyOf(lowest.values());
   }
 
-  /** What anybody may have. Anonymous groups are open to all as it is. */
+  /** What anybody may have. Most anonymous groups are open to all as it is. */
   CommitCopy forStrangers() {
-    Stream<SealedCommits> ofLogins =
-        groups.stream().filter(it -> !it.isAnonymous()).map(SealedCommits::of);
+    Stream<SealedCommits> closed =
+        groups.stream().filter(it -> !it.isOpenToAll()).map(SealedCommits::of);
     return new CommitCopy(
         timeline,
         knownThrough,
         olderGroups,
-        groups.stream().filter(GroupCommits::isAnonymous).toList(),
-        Stream.concat(sealed.stream(), ofLogins)
+        groups.stream().filter(GroupCommits::isOpenToAll).toList(),
+        Stream.concat(sealed.stream(), closed)
             .sorted(Comparator.comparing(SealedCommits::tag))
             .toList());
   }

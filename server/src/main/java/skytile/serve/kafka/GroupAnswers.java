@@ -147,7 +147,7 @@ record GroupAnswers(
     ListGroupsResponseData all = groups.await(groups.service().listGroups(context, request.data()));
     return all.setGroups(
         all.groups().stream()
-            .filter(it -> groups.has(it.groupId()))
+            .filter(it -> groups.lists(it.groupId()))
             .map(it -> it.setGroupId(groups.shown(it.groupId())))
             .toList());
   }

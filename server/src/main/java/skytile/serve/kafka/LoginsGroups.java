@@ -7,6 +7,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import skytile.publish.topic.FutureWaits;
+import skytile.serve.coordinator.CommitCopy;
 import skytile.serve.coordinator.RunningCoordinator;
 import skytile.world.Unavailable;
 
@@ -49,8 +50,8 @@ record LoginsGroups(
     return stored;
   }
 
-  boolean has(String storedId) {
-    return storedId.startsWith(login + "/");
+  boolean lists(String storedId) {
+    return storedId.startsWith(login + "/") && !CommitCopy.isSecret(storedId);
   }
 
   String shown(String storedId) {

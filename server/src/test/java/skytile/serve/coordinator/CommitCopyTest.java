@@ -25,7 +25,7 @@ import skytile.world.SimulatedDisk;
 
 class CommitCopyTest {
   private static final List<String> GROUPS =
-      List.of("/open", "/secret", "fink/secret", "fink/other", "lasair/secret");
+      List.of("/open", "/secret", "fink/secret", "fink/other", "lasair/secret", "/secret-7f3a");
 
   private final Disk disk = new SimulatedDisk(1);
   private final Map<CoordinatorLog, CoordinatorState> stores = new HashMap<>();
@@ -48,7 +48,7 @@ class CommitCopyTest {
           for (int mirrors = random.nextInt(3); mirrors > 0; mirrors--) {
             copy = copy.forStrangers();
             assertThat(new String(Envelope.encode(copy), ISO_8859_1))
-                .doesNotContain("fink", "lasair");
+                .doesNotContain("fink", "lasair", "7f3a");
           }
           copy.write(disk);
           log = logOf(CommitCopy.read(disk).orElseThrow().toFound(step, 0));

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.SubscriptionPattern;
@@ -224,6 +225,26 @@ class WideGroupsTest {
     assertThat(all.stream().mapToInt(it -> got.of(it.partition()).size()).sum())
         .as("alerts that its group gets")
         .isEqualTo(120);
+  }
+
+  @Test
+  void anAnonymousGroupWithASecretIdIsListedToNobody() throws Exception {
+    survey.expose(60, 200);
+    List<TopicPartition> all = TestFronts.partitionsOf(ALERTS);
+    for (String id : List.of("open", "secret-7f3a")) {
+      try (var owner = fronts.consumer(Map.of("group.id", id))) {
+        owner.assign(all);
+        new ConsumedRecords().readToEnd(owner);
+      }
+    }
+
+    try (var admin = fronts.admin(Map.of())) {
+      assertThat(admin.listGroups().all().get()).map(GroupListing::groupId).containsExactly("open");
+      assertThat(
+              admin.listConsumerGroupOffsets("secret-7f3a").partitionsToOffsetAndMetadata().get())
+          .as("what its owner's tools see")
+          .hasSameSizeAs(all);
+    }
   }
 
   private static JoinGroupResponseData joinAlone(RawKafkaClient client, byte[] subscription)
