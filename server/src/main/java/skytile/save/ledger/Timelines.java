@@ -79,20 +79,6 @@ public record Timelines(List<SurveyTimeline> all, boolean awaitsReopen) {
         awaitsReopen);
   }
 
-  /** For a mirror of release 5.0, which gives out no offset in a timeline that is unheard of. */
-  public Timelines withDrawnUnheard() {
-    return new Timelines(
-        all.stream()
-            .map(
-                it ->
-                    it.drawsOffsets()
-                        ? new SurveyTimeline(
-                            it.id(), Cause.UNHEARD, it.forkedAfter(), it.forkedMillis())
-                        : it)
-            .toList(),
-        awaitsReopen);
-  }
-
   public Timelines reopened() {
     return new Timelines(all, false);
   }

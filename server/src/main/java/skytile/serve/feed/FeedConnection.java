@@ -89,7 +89,7 @@ final class FeedConnection implements FeedSources.Connection {
     return get(
         "/news?held=%s&after=%s&waitsAfter=%s&atOnce=%s"
             .formatted(poll.held(), poll.after(), poll.waitsAfter(), poll.atOnce()),
-        Map.of(FeedRoutes.KNOWN_OUTLOOK, known.mark(), FeedRoutes.DRAWS_OFFSETS, true),
+        Map.of(FeedRoutes.KNOWN_OUTLOOK, known.mark()),
         null,
         (head, body) ->
             switch (head.status().code()) {

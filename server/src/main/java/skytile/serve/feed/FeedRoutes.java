@@ -32,9 +32,6 @@ public final class FeedRoutes {
   /** The {@link Outlook#mark} of the last outlook that a mirror got on this connection. */
   static final String KNOWN_OUTLOOK = "Skytile-Known-Outlook";
 
-  /** A mirror of release 5.0 does not send it. */
-  static final String DRAWS_OFFSETS = "Skytile-Draws-Offsets";
-
   /** The digest as of an exposure; empty past the last decided one. */
   public record DigestAsOf(Optional<HistoryDigest> digest) {}
 
@@ -107,10 +104,6 @@ public final class FeedRoutes {
     // A mirror of an earlier release would stay ready without its orders, so it must refuse.
     byte format = news.outlook().orElse(Outlook.EARLIER).formatOr(StoredFormat.NOT_FOR_RELEASE_3);
     long known = call.header(KNOWN_OUTLOOK).map(NumberUtils::toLong).orElse(Outlook.WHOLE);
-    if (call.header(DRAWS_OFFSETS).isEmpty()) {
-      news =
-          news.with(it -> it.begun().isEmpty() ? it : it.with(it.timelines().withDrawnUnheard()));
-    }
     return Response.of(MEDIA_TYPE, Envelope.encode(news.with(it -> it.forReaderOf(known)), format));
   }
 
