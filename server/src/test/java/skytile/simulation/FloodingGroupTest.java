@@ -21,7 +21,6 @@ import skytile.publish.pull.PulledAlert;
 import skytile.publish.pull.StreamSubscriptions;
 import skytile.publish.pull.WantedAlerts;
 import skytile.world.Futures;
-import skytile.world.KnownBug;
 
 /**
  * Groups pull their alerts as Kafka's front does, from a node whose memory holds about one
@@ -83,7 +82,6 @@ class FloodingGroupTest {
   }
 
   @Test
-  @KnownBug(value = "flooding-group-delays-the-others", fails = "times the calm wait")
   void aGroupThatKeepsRereadingRecentAlertsCostsTheOthersUnderATenth() {
     start();
     List<Consumer> groups =

@@ -126,6 +126,10 @@ abstract class PullBuffer<T> implements Pull<T>, Subscriber {
     return batch;
   }
 
+  synchronized long takenThrough() {
+    return takenThrough;
+  }
+
   @Override
   public synchronized void release() {
     count(-takenBytes);

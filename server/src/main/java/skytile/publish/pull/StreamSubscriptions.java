@@ -19,16 +19,20 @@ import skytile.world.Unavailable;
 public final class StreamSubscriptions implements Subscriptions {
   private final Streams streams;
   private final PullMemory ahead;
+  private final Rereads rereads;
 
   /** Past so many bytes in all of them together, each pull holds only a few KiB. */
   public StreamSubscriptions(Streams streams, long aheadBytes) {
     ahead = new PullMemory(aheadBytes);
     this.streams = streams;
+    rereads = new Rereads(streams.loop()::nanoTime);
   }
 
   @Override
   public CompletableFuture<Pull<PulledAlert>> alerts(
       WantedAlerts subscription, long exposureId, int skipped, Holder client) {
+    Rereads.Link link =
+        rereads.open(client.origin(), subscription, exposureId, streams.lastPublished());
     CompletableFuture<Bounds> start =
         skipped == 0
             ? CompletableFuture.completedFuture(Bounds.between(exposureId, Long.MAX_VALUE))
@@ -40,7 +44,16 @@ public final class StreamSubscriptions implements Subscriptions {
                 .thenApply(Bounds::after);
     return start
         .thenCompose(bounds -> open(subscription, bounds, client))
-        .thenApply(stream -> new AlertPull(stream, ahead).start());
+        .thenApply(stream -> pull(stream, link));
+  }
+
+  private Pull<PulledAlert> pull(OpenStream stream, Rereads.Link link) {
+    if (link.givesWayBefore() > 0) {
+      stream.giveWay(Rereads.WITHIN, link.givesWayBefore());
+    }
+    var pull = new AlertPull(stream, ahead);
+    Futures.whenDone(stream.closed(), () -> rereads.close(link, pull.takenThrough()));
+    return pull.start();
   }
 
   @Override

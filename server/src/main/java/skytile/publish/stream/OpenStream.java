@@ -290,6 +290,12 @@ public final class OpenStream {
     }
   }
 
+  /** Has it count as behind for so long, or until it reaches an exposure. It has yet to start. */
+  public void giveWay(Duration time, long exposureId) {
+    lag.giveWayUntil(nanoTime() + time.toNanos(), exposureId);
+    countAsLive(false);
+  }
+
   private synchronized void countAsLive(boolean isLive) {
     if (countsAsLive != (isLive && !isStopped())) {
       countsAsLive = !countsAsLive;

@@ -274,7 +274,7 @@ public final class Streams implements AutoCloseable {
   }
 
   /** As far as this node has heard; or 0. */
-  long lastPublished() {
+  public long lastPublished() {
     return ledger.lastWatermarks().lastPublished();
   }
 
@@ -282,7 +282,7 @@ public final class Streams implements AutoCloseable {
     deliveredBytes.increment((double) bytes);
   }
 
-  Scheduler loop() {
+  public Scheduler loop() {
     return world.loop();
   }
 

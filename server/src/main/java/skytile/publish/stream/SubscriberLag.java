@@ -28,6 +28,11 @@ final class SubscriberLag {
   /** The subscriber has reached where the rear was at this time. */
   private volatile long currentNanos;
 
+  /** It counts as behind until this time, or until it reaches that exposure. */
+  private volatile long givesWayUntilNanos;
+
+  private long givesWayBefore;
+
   /**
    * Classes a new stream by how many exposures it starts behind. Ids may have gaps, so they are no
    * measure of that.
@@ -40,6 +45,7 @@ final class SubscriberLag {
     startsAsReplay = countBefore(ahead, rear) > StreamRange.REPLAY_EXPOSURES;
     goal = startsAsReplay ? rear : Math.min(rear, firstRecent);
     goalNanos = nowNanos;
+    givesWayUntilNanos = nowNanos;
     currentNanos = nowNanos - (countBefore(ahead, goal) <= NEARLY_CURRENT ? 0 : LIVE_FOR_NANOS);
   }
 
@@ -52,6 +58,9 @@ final class SubscriberLag {
   }
 
   void reach(long exposureId, long rear, long nowNanos) {
+    if (exposureId >= givesWayBefore) {
+      givesWayUntilNanos = nowNanos;
+    }
     if (exposureId >= Math.min(goal, rear)) {
       currentNanos = exposureId >= rear ? nowNanos : goalNanos;
       goal = rear;
@@ -59,12 +68,17 @@ final class SubscriberLag {
     }
   }
 
+  void giveWayUntil(long nanos, long exposureId) {
+    givesWayBefore = exposureId;
+    givesWayUntilNanos = nanos;
+  }
+
   boolean isLive(long nowNanos) {
     return timeliness(nowNanos) != Timeliness.BEHIND;
   }
 
   Timeliness timeliness(long nowNanos) {
-    long lagNanos = nowNanos - currentNanos;
+    long lagNanos = nowNanos - givesWayUntilNanos < 0 ? LIVE_FOR_NANOS : nowNanos - currentNanos;
     return lagNanos < ON_TIME_FOR_NANOS
         ? Timeliness.ON_TIME
         : lagNanos < LIVE_FOR_NANOS ? Timeliness.TRAILING : Timeliness.BEHIND;
