@@ -32,15 +32,21 @@ public record StandIns(long rangeStart, long forkedAfter) {
   public OptionalLong after(long exposureId) {
     long back = Math.max(0, forkedAfter - exposureId);
     return rangeStart > 0 && back < Math.min(COUNT, forkedAfter)
-        ? OptionalLong.of(rangeStart - COUNT - back)
+        ? OptionalLong.of(rangeStart - COUNT - back * step())
         : OptionalLong.empty();
   }
 
   /** Empty for any offset that is no stand-in. */
   OptionalLong exposureOf(long offset) {
-    long exposureId = forkedAfter - (rangeStart - COUNT - offset);
-    return after(exposureId).equals(OptionalLong.of(offset))
+    long held = (long) (double) offset;
+    long exposureId = forkedAfter - (rangeStart - COUNT - held) / step();
+    return after(exposureId).equals(OptionalLong.of(held))
         ? OptionalLong.of(exposureId)
         : OptionalLong.empty();
+  }
+
+  /** Each is a double, or a client that rounds would take it for that of a later exposure. */
+  private long step() {
+    return Math.max(1, (long) Math.ulp((double) rangeStart));
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -32,6 +33,7 @@ class WideAssignmentsTest {
   private static final int PARTITIONS = 256;
   private static final int GROUPS = 60;
   private static final int ANONYMOUS_BYTES = 8 << 20;
+  private static final long HALF_OF_THE_SMALLEST_HEAP = 128 << 20;
   private static final short REFUSED = Errors.GROUP_AUTHORIZATION_FAILED.code();
 
   private final MadeUpSurvey survey = new MadeUpSurvey();
@@ -102,6 +104,7 @@ class WideAssignmentsTest {
         each.commit();
       }
     }
+    assertThat(heapOf(members)).as("before the takeover").isGreaterThan(HALF_OF_THE_SMALLEST_HEAP);
     fronts.kill(0);
 
     try (var client = new RawKafkaClient(fronts.port(1));
@@ -114,18 +117,28 @@ class WideAssignmentsTest {
                 each.beat() != Errors.NOT_COORDINATOR.code()
                     && each.error != Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
         each.settle();
-        assertThat(admin.listConsumerGroupOffsets(each.group).partitionsToOffsetAndMetadata().get())
-            .hasSize(1);
+        assertThat(
+                admin
+                    .listConsumerGroupOffsets(each.group)
+                    .partitionsToOffsetAndMetadata()
+                    .get()
+                    .values())
+            .map(OffsetAndMetadata::offset)
+            .containsExactly(each.offset());
       }
       assertLeaveHalfOfTheSmallestHeap(members);
     }
   }
 
   private static void assertLeaveHalfOfTheSmallestHeap(List<Member> members) {
-    assertThat(300 * members.stream().mapToLong(it -> it.partitions).sum())
+    assertThat(heapOf(members))
         .as("heap of the assignments")
         .isPositive()
-        .isLessThan(128 << 20);
+        .isLessThan(HALF_OF_THE_SMALLEST_HEAP);
+  }
+
+  private static long heapOf(List<Member> members) {
+    return 300 * members.stream().mapToLong(it -> it.partitions).sum();
   }
 
   /**
@@ -173,11 +186,17 @@ class WideAssignmentsTest {
           () -> beat() == REFUSED || partitions == TOPICS * PARTITIONS);
     }
 
+    /** Each group has its own. */
+    long offset() {
+      return 1 + Long.parseLong(group.substring(1));
+    }
+
     void commit() throws Exception {
       var topic =
           new OffsetCommitRequestTopic()
               .setName(NAMES.getFirst())
-              .setPartitions(List.of(new OffsetCommitRequestPartition()));
+              .setPartitions(
+                  List.of(new OffsetCommitRequestPartition().setCommittedOffset(offset())));
       var commit =
           new OffsetCommitRequestData()
               .setGroupId(group)
