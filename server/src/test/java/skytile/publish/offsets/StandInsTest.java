@@ -14,7 +14,7 @@ class StandInsTest {
       long slots = 1L << random.nextInt(17, Long.SIZE - RangeStarts.SLOT_BITS);
       long rangeStart = random.nextLong(slots / 2, slots) << RangeStarts.SLOT_BITS;
       var standIns = new StandIns(rangeStart, 2_000_000);
-      long exposureId = 2_000_000 - random.nextInt(1 << random.nextInt(21));
+      long exposureId = 2_000_000L - random.nextInt(1 << random.nextInt(21));
       double kept = (double) standIns.after(exposureId).orElseThrow();
 
       assertThat(rangeStart - (long) kept).as("within the least gap").isBetween(1L, 1L << 31);
