@@ -45,15 +45,15 @@ One that the copy has seen, but without a commit for a partition, [starts at the
 
 We chose the last. The client fetches at the stand-in, is refused, and asks that node on that connection for the beginning or the end. The stand-in itself names the exposure at which the copy was made, so the node needs no word from the coordinator.
 It lies in the gap below the topic's newest range, since [librdkafka could not commit after a higher one](bugs/stand-in-stops-librdkafkas-commits.md).
-Only clients that are known to fetch before they ask get one, and the others are told the beginning. Only a group with members gets either, so tools see no commit.
+Only clients that are known to fetch before they ask get one, and the others are told the beginning.
 
-The doubt must end, or new groups would start ever further back. It lasts three days, which coordinators count down by the hour. Exposure ids can jump, and clocks be wrong.
+The doubt must end, or new groups would start ever further back. It first lasted three days, and [now as long as an unused group is kept](bugs/forgotten-group-still-skips.md). Coordinators count that down by the hour. Exposure ids can jump, and clocks be wrong.
 
 A recorded fault run on three nodes, with a restore, a promotion and wrong clocks, then passed. No consumer waited over 5 s by its count.
 
 ## What remains
 
-- A forgotten group under `latest` skips if it returns after the doubt, or assigns its partitions itself. If its connection breaks between the refusal and its question, it skips with the refusal in its log.
+- A forgotten group under `latest` skips, with the refusal in its log, if [no node knows it](bugs/forgotten-group-still-skips.md) by the time of its question.
 - A group that began after the copy, and was then moved to before it, starts at the copy under `latest`.
 - A stand-in is one of 2²⁰ offsets. A consumer of a forgotten timeline that holds just such an offset is taken for a forgotten group.
 - A lone voter that boots on an old copy begins no doubt, since every reboot would.

@@ -202,7 +202,7 @@ A mirror is upgraded before its cluster, so it serves a survey that has no timel
 
 ## What remains
 
-- **A flood costs the others three to six times their wait, and the aim is a tenth.** [Its file](bugs/flooding-group-delays-the-others.md) has the cause and the options.
+- **A flood cost the others three to six times their wait, and the aim is a tenth.** [Its file](bugs/flooding-group-delays-the-others.md) has the cause, and a fix that meets the aim in a model.
 - **The median group waits 1.53 times as long as over HTTP,** and the aim is 1.5. Reading only the parts that the node serves should close that.
 - Requests run at the priority of queries. Batches are not compressed.
 - A watchlist or region must fit in 250 KiB once deflated, which is about 15,000 positions. Topics have no `matches=true`.

@@ -8,6 +8,6 @@
 
 **Not chosen.** Storing the exposure at which each group began would repeat less, but needs an entry for each group that a coordinator of 5.0.0 must never meet. A stand-in for each assigned partition would let a stranger's assignments swell the copy.
 
-**Cost.** Up to nine bytes for each group. For three days after a fork, such a group under `latest` gets all of a partition that it has never committed, even if it joined just before the copy.
+**Cost.** Up to nine bytes for each group. For [some time](forgotten-group-still-skips.md) after a fork, such a group under `latest` gets all of a partition that it has never committed, even if it joined just before the copy.
 
 **Test.** `RestoredGroupsTest.aGroupThatWasBehindWithNoCommitAtTheCopyGetsItsBacklog`, and `CommitCopyTest` for mirrors and a second restore.

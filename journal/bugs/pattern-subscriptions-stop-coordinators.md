@@ -27,4 +27,4 @@ On a real node with 12 logins and the anonymous, 512 MiB then carried 64 groups 
 
 **Not chosen.** Following the least memory of all nodes would spare a takeover those removals, but not a node that is restarted with less.
 
-**Test.** `WideAssignmentsTest.strangersAssignmentsLeaveHalfOfTheSmallestHeap` has the bound that it had as an expected failure, and now gives its node the least memory. `aSmallNodeThatTakesOverLoadsOnlyWhatFitsAndKeepsEveryCommit` and `GroupAdmissionTest.withLittleMemoryOneLoginLeavesRoomForOthersAndAllTogetherAreBounded` are new.
+**Test.** `WideAssignmentsTest.strangersAssignmentsLeaveHalfOfTheSmallestHeap` has the bound that it had as an expected failure, and now gives its node the least memory. `aSmallNodeThatTakesOverLoadsOnlyWhatFitsAndKeepsEveryCommit` and `GroupAdmissionTest.withLittleMemoryOneLoginLeavesRoomForOthersAndAllTogetherAreBounded` are new. A second reader found the move to the least memory right, and had the takeover's test check that it begins above the bound, and that each group keeps its own offset.

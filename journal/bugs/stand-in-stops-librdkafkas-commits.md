@@ -19,4 +19,4 @@
 Alerts from before the fork reach such a group under the new timeline's offsets and header. If its connection breaks just after the refusal, a group of librdkafka under `earliest` reads the old range, and commits only once it is past the fork.
 
 **Test.** `RestoredGroupsTest.aForgottenGroupOfLibrdkafkaGetsItsDueAndCanCommitFromItsFirstAlert` expects all since the copy again, and checks the commits. On real nodes, librdkafka 2.14.1 with both group protocols got its due under both policies, in a survey that 5.1 founded and in one from 5.0.0.
-Two tests went with the code that they tested: that a stand-in near 2⁶³ survives a double, and that one of `notices` leads to its start. That topic now has none.
+Two tests went with the code that they tested: that a stand-in near 2⁶³ survives a double, and that one of `notices` leads to its start. That topic now has none. [Both are back](rounded-stand-in-skips-exposures.md), and the first found a bug.

@@ -8,6 +8,6 @@
 
 **Fix.** Backups and mirrors copy the commits, and the founding entry carries them. A group that the copy lacks starts where neither reset policy skips. [The design](../commits-at-a-fork.md) has the options, and what remains.
 
-**Cost.** A new file `commits` in a mirror, one for each day in a backup, two routes, a request among nodes, and a field in the founding entry. A mirror asks twice a second. For three days after a fork, a new group under `latest` gets the alerts since the copy.
+**Cost.** A new file `commits` in a mirror, one for each day in a backup, two routes, a request among nodes, and a field in the founding entry. A mirror asks twice a second. For [some time](forgotten-group-still-skips.md) after a fork, a new group under `latest` gets the alerts since the copy.
 
 **Test.** `CommitsAtForksEndToEndTest`, `RestoredGroupsTest`, the seeded `CommitCopyTest`, and `ForgottenGroupsTest` for a go-on.
