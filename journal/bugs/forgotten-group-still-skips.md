@@ -20,7 +20,7 @@ Clients on one machine may share an id, as librdkafka's do. Each is told the low
 **Cost.** A new request among nodes, for which a refusal waits up to 1 s. Nodes of 5.0.0 decline it. Each node keeps up to 32,768 refusals for 30 minutes, in which a client that looks the same, and asks only for the end, may be told the earlier one.
 A new group under `latest` may now start up to 90 days back. A program that chooses its own start when `committed` gives none now starts by `auto.offset.reset`, also with `assign`.
 
-**What remains.** A refused client goes to the true end, and logs that, if before its question it changes its address, stays away for 30 minutes, or meets only a node that has started since. A mirror is such a node after a restart.
+**Open in part.** A refused client goes to the true end, and logs that, if before its question it changes its address, stays away for 30 minutes, or meets only a node that has started since. A mirror is such a node after a restart. `RestoredGroupsTest.norDoesOneWhoseNodesAllStartAgainJustThen` is expected to fail.
 
 **Test.** In `RestoredGroupsTest`, `aConsumerWhoseNodeDiesAfterTheRefusalSkipsNothing` and `aForgottenGroupThatAssignsItsOwnPartitionsGetsItsDue`. Also `RefusalsTest`, and `CommitCopyTest` for the hours. `whoeverOnlyLooksSeesNoCommitAndTheTrueEnd` demanded that a consumer without members see no commit, which was the second cause, and now asks that of a tool.
 The run on real nodes then gave 600 in each case, also to a kafka-python whose node was killed at its refusal.

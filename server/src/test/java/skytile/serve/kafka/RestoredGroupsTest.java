@@ -27,6 +27,7 @@ import skytile.publish.topic.ValueFormat;
 import skytile.save.consumers.GroupDoubt;
 import skytile.serve.coordinator.CommitCopy;
 import skytile.world.Await;
+import skytile.world.KnownBug;
 
 /** Stock clients whose group began after the copy from which the survey is restored. */
 class RestoredGroupsTest {
@@ -179,10 +180,27 @@ class RestoredGroupsTest {
     }
   }
 
-  /** The client's first half is played by hand, so that its node dies at just that moment. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aConsumerWhoseNodeDiesAfterTheRefusalSkipsNothing(boolean atAStandIn) throws Exception {
+    refuseAFetch(atAStandIn);
+    fronts.kill(0);
+
+    assertAsksForTheEndAndGetsAllFrom(atAStandIn ? 3 : 1, fronts);
+  }
+
+  @Test
+  @KnownBug(value = "forgotten-group-still-skips", fails = "alerts after the refusal")
+  void norDoesOneWhoseNodesAllStartAgainJustThen() throws Exception {
+    refuseAFetch(true);
+
+    try (var restarted = new TestFronts(1, survey, survey, TestFronts::usualLimits)) {
+      assertAsksForTheEndAndGetsAllFrom(3, restarted);
+    }
+  }
+
+  /** The client's first half is played by hand, so that its node can fail at just that moment. */
+  private void refuseAFetch(boolean atAStandIn) throws Exception {
     expose(4);
     survey.forkAfter(3);
     expose(2);
@@ -205,14 +223,18 @@ class RestoredGroupsTest {
                       .getFirst()
                       .errorCode()
                   == Errors.OFFSET_OUT_OF_RANGE.code());
-      fronts.kill(0);
     }
+  }
 
-    try (var consumer =
-        fronts.consumer(Map.of("client.id", "raw", "auto.offset.reset", "latest"))) {
+  private void assertAsksForTheEndAndGetsAllFrom(int exposureId, TestFronts nodes)
+      throws Exception {
+    try (var consumer = nodes.consumer(Map.of("client.id", "raw", "auto.offset.reset", "latest"))) {
       consumer.assign(List.of(ALL.getFirst()));
+      consumer.position(ALL.getFirst());
+      expose(1);
       assertThat(new ConsumedRecords().readAtLeast(1, consumer).readToEnd(consumer).values(0))
-          .isEqualTo(survey.values(0, ALL.size(), atAStandIn ? 3 : 1));
+          .as("alerts after the refusal")
+          .isEqualTo(survey.values(0, ALL.size(), exposureId));
     }
   }
 
