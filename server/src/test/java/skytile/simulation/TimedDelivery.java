@@ -270,7 +270,7 @@ abstract class TimedDelivery {
   }
 
   void save() {
-    save(0.02, (last + 1) % fields);
+    save(0.02, (int) ((last + 1) % fields));
   }
 
   /** All rows lie on one spot, as after failed astrometry. */
@@ -278,7 +278,7 @@ abstract class TimedDelivery {
     save(0, -30);
   }
 
-  private void save(double degreesApart, double dec) {
+  private void save(double degreesApart, int dec) {
     Exposure exposure = Exposure.blank(++last * idStep, 61_000.0 + last, Band.R, ROWS);
     for (int row = 0; row < ROWS; row++) {
       exposure.keys()[row] = row;
