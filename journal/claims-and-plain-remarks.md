@@ -55,6 +55,23 @@ An independent tester then wrote remarks without seeing the vocabulary.
 
 Those fixes were made with the remarks in view, so the last column is not blind.
 
+## Definitions
+
+Under a statement, even `flux in Crab` and `mjd in seconds` still passed, since only known units made claims. Unknown words cannot all be refused there, but the harmless ones nearly all say where values come from: they follow `from`, `by` or `with`. A unit follows a bare `in`, and another meaning follows `is the` or `holds the`.
+So `Definition` goes by the form of the sentence. In those places a word must be known to agree with that column, and elsewhere it is free.
+
+| wrong under a statement | before | after |
+| --- | --- | --- |
+| 40 earlier evasive remarks, passed over | 25 | 1 |
+| 60 new ones, written before the rule | 56 | 3 |
+| 36 more, written after its first version, which passed 23 | 31 | 6 |
+| 103 harmless and 76 new ordinary remarks, refused | 0 | 0 |
+| 767 lines that name a quantity, from the test files of Astropy and pyvo and from our own, refused | 41 | 46 |
+
+The new remarks and the rule have one author, a model, and the rule was tuned on all five sets. The 23 of 36 is the only figure that was blind to it. Of the five more real lines, three give a `BUNIT` that is no flux.
+
+**Wrong guesses.** The first version took whatever followed `units of` for a unit, and so refused `CUNIT1 = 'deg' / Units of coordinate increment and value`, which most FITS images have. The second took SExtractor's `FLUX_ISO` for a flux in `iso`. Only the real files showed either.
+
 ## Resends
 
 New refusals do not apply to a resend, as before. But four fixes change values: own columns of flux, a manifest's time, our own CSV, and blank FITS integers.

@@ -1,11 +1,15 @@
 # plain-contradictions-still-pass
 
-**Found by** an independent test of the fixes to units and catalogues. Eleven remarks such as `All measurements in uJy` and `ra and dec in pixels` were passed over. [The counts](../claims-and-plain-remarks.md#a-blind-test) are with the design.
+**Found by** an independent test of the fixes to units and catalogues. Remarks such as `All measurements in uJy`, `flux in Crab` and `ra holds the declination` were passed over, and the values were saved as they stood.
 
-**Cause.** `Clause` took a unit beside `both`, `measurements`, `photometric` or a column's number for something else's, and `science flux` for another flux. `pixels` and `reference - science` counted as plain.
+**Cause.** A survey's statement was held only against words that are known to contradict it, and no such list is whole.
 
-**Partly fixed.** The eleven are refused now. But a statement is held only against words that are known to contradict it, so `ra holds the declination` still passes under one, and wrong values are saved. A later pass added the columns that are said to be swapped, reversed, negated or squared, and [odd zero points](odd-zero-point-passes-a-statement.md). Refusing unknown words there too would leave no way in for harmless remarks. Some sound remarks, such as `mag is computed from flux`, are refused under a statement; a unit in the header lets them in.
+**Mostly fixed.** The lists grew first, and took in [odd zero points](odd-zero-point-passes-a-statement.md). Then the rule was turned round for the sentences that matter: one that says what a column is, or is in, is refused unless its words are known to agree (`Definition`). [The design](../claims-and-plain-remarks.md#definitions) has the counts.
 
-**Cost.** `Column 7: uJy` and `science flux in uJy` are refused even if they speak of another column.
+**Still open** for a remark that changes a meaning in the very form of a harmless one. `dec measured from the pole` differs from `dec measured from the stack` only in what its words mean. To refuse every unknown word there refuses 12 of 103 harmless remarks and 17 of 78 ordinary ones, after the very `skytile units` that each refusal advises. Remarks in other scripts name no column that we know, and pass too.
 
-**Test.** `SurveyUnitsTest.aPlainContradictionIsRefusedWithOrWithoutAStatement` and `aRemarkThatTurnsAColumnOrGivesAnOddZeroPointContradictsAStatement`. `aRemarkThatRedefinesAColumnWithNoUnitIsRefusedUnderAStatement` is expected to fail. Its first two remarks are refused now, and have given way to others.
+**Cost.** A sound definition in rare words, such as `flux is dodgy`, is refused even under a statement. So are `Column 7: uJy` and `mag is computed from flux`. A unit in the header, or `--unit`, lets each in.
+
+**The earlier expected failure was half unfair.** It asked that `flux includes the host` be refused. That remark contradicts no unit, zero point, frame or time scale, and its values are saved rightly, so it is now among those that must be taken. Its other remark, `ra holds the declination`, is refused.
+
+**Tests.** In `SurveyUnitsTest`: `aRemarkThatRedefinesAColumnIsRefusedWithOrWithoutAStatement`, `aUnitThatNoListHasContradictsAStatementHoweverItIsPut` and `theSurveysStatementLetsInEveryHarmlessRemark`. `aRemarkThatRedefinesAColumnInPassingIsRefusedUnderAStatement` is expected to fail.

@@ -73,6 +73,7 @@ final class Claims {
 
   private static final Pattern FORMER_UNIT =
       Pattern.compile("(?i)(?<!be |not |yet )\\b(?:converted|calibrated) from [^\\s)]++");
+  private static final Pattern IN = Pattern.compile("(?i) *+(?:in|per) ");
   private static final Pattern TAI = Pattern.compile("(?i)(?<!\\p{L})tai(?!\\p{L})");
   private static final Pattern OF_A_FLUX_SCALE = Pattern.compile("(?i)flu?x|photo");
 
@@ -80,7 +81,10 @@ final class Claims {
   private static final WordTree<String> CUES = new WordTree<>();
 
   static {
-    Stream.of("*flux*", "ra", "dec", "mjd*", "tai", "*jy", "*jansk*", "coord*", "position*")
+    Pattern.compile(" ")
+        .splitAsStream(
+            "*flux* ra dec mjd* tai *jy *jansk* coord* position* times timestamps brightness* bunit"
+                + " funit")
         .forEach(cue -> CUES.put(cue, cue));
   }
 
@@ -128,17 +132,32 @@ final class Claims {
               followsRa);
       followsRa = ENDS_IN_RA.matcher(words).find();
       boolean isBare = named.isEmpty() && Clause.isFiller(reading.rest.toString());
+      if (named.isEmpty()
+          && (isADescription || last.size() == 1)
+          && IN.matcher(words).lookingAt()) {
+        for (Field quantity : isADescription ? ANY : last) {
+          noteOdd(quantity, reading.redefiningWord(quantity, quantity.label() + " "), words);
+        }
+      }
       last = isADescription ? ANY : isBare ? last : named;
       reading.noteAbout(last);
       String unknown = named.isEmpty() ? "" : clause.unclearWord();
       for (Field quantity : named) {
-        if (clause.isArithmetic()) {
-          note(Doubt.ofUnit(quantity), new Claim(UNREADABLE, finding(words.strip(), words)));
-        } else if (!unknown.isEmpty()) {
+        noteOdd(
+            quantity,
+            clause.isArithmetic()
+                ? Optional.of(words.strip())
+                : reading.redefiningWord(quantity, ""),
+            words);
+        if (!unknown.isEmpty()) {
           unclear.putIfAbsent(Doubt.ofUnit(quantity), finding(unknown, words));
         }
       }
     }
+  }
+
+  private void noteOdd(Field quantity, Optional<String> word, String clause) {
+    word.ifPresent(it -> note(Doubt.ofUnit(quantity), new Claim(UNREADABLE, finding(it, clause))));
   }
 
   void addAll(Claims other) {
@@ -296,6 +315,28 @@ final class Claims {
 
     private Claim claim(double value, int from, int to) {
       return new Claim(value, finding(text.substring(from, to).strip(), text));
+    }
+
+    /** The quantity's units that were read are claims of their own, and so are no odd words. */
+    Optional<String> redefiningWord(Field quantity, String subject) {
+      boolean hasAUnit = units.stream().anyMatch(unit -> unit.getKey().quantity == quantity);
+      return new Clause(subject + (hasAUnit ? withUnitsAsRead() : text)).redefiningWord(quantity);
+    }
+
+    private String withUnitsAsRead() {
+      StringBuilder all = new StringBuilder();
+      for (int at = 0; at < text.length(); at++) {
+        if (!isBlanked(at)) {
+          all.append(text.charAt(at));
+        } else if (at == 0 || !isBlanked(at - 1)) {
+          all.append(' ').append(Definition.READ_UNIT).append(' ');
+        }
+      }
+      return all.toString();
+    }
+
+    private boolean isBlanked(int at) {
+      return rest.charAt(at) != text.charAt(at);
     }
 
     void noteAbout(Set<Field> quantities) {

@@ -3,6 +3,7 @@ package skytile.table;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -68,6 +69,12 @@ final class Clause {
   /** A FITS card that holds one word, such as CTYPE1 = 'RA---TAN'. */
   private static final Pattern SETTING = Pattern.compile("[A-Z0-9_-]{1,8} *+= *+'[^' ]*+ *+'");
 
+  /** Names of other things: "(SIMBAD)", a tag of YAML, and FLUX_ISO. */
+  private static final Pattern OTHER_NAME =
+      Pattern.compile("\\([A-Z]{4,20}+\\)|!\\S++|(?i)\\b[a-z]++_(?!err\\b|units?\\b)\\w++");
+
+  private static final Pattern BRACKETED = Pattern.compile("\\[([^\\[\\]]{1,40}+)]");
+
   private static final String NAME = "\\b(?:(?:psf?)?flux(?:es|_?err)?|ra|dec|mjd)\\b";
 
   private static final String TURNED =
@@ -78,6 +85,8 @@ final class Clause {
   private static final String REDEFINED =
       NAME
           + "(?: (?:signs?|values?|columns?|is|are|was|were|has|have|been))*+ (?:"
+          + TURNED
+          + "|its sign "
           + TURNED
           + "|(?:(?:the|an?) )?(?:opposite|wrong|reversed|inverted|flipped) sign)|\\bsigns? of"
           + " (?:the )?"
@@ -103,6 +112,7 @@ final class Clause {
               + NAME
               + " *+(?:is|[=:]) *+(?:ref(?:erence)?|template) *+(?:-|minus) *+sci"
               + "|\\b(?:ten|hundred|thousand|million) times"
+              + "|\\b(?:ra|dec|flux) \\+ [0-9]"
               + "|\\bmjd *+[-+] *+[0-9]{1,7}(?![-0-9])"
               + "|^\\W*+(?:log|ln|sqrt|asinh)[0-9]*+[ (]++"
               + NAME);
@@ -129,7 +139,8 @@ final class Clause {
     }
     Set<Field> named = EnumSet.noneOf(Field.class);
     for (int at = 0; at < words.size(); at++) {
-      String word = isOfAnotherThing(at) ? "" : words.get(at);
+      boolean isADate = word(at).equals("dec") && isAValueOfItsOwn(at);
+      String word = isADate || isOfAnotherThing(words, at) ? "" : words.get(at);
       if (OF_FLUX.matcher(word).matches()) {
         named.add(Field.FLUX);
       } else if (OF_PLACE.matcher(word).matches()) {
@@ -141,14 +152,22 @@ final class Clause {
     return named;
   }
 
-  /** As in "limiting flux", "position angle" and "5 Dec". */
-  private boolean isOfAnotherThing(int at) {
-    return OTHER_THING.matcher(word(at - 1)).matches()
-        || word(at + 1).matches("limits?|threshold|radius|angles?|ratio")
-        || (word(at).equals("dec") && isAValueOfItsOwn(at));
+  /** As in "limiting flux" and "position angle". */
+  static boolean isOfAnotherThing(List<String> words, int at) {
+    return (at > 0 && OTHER_THING.matcher(words.get(at - 1)).matches())
+        || (at + 1 < words.size()
+            && words.get(at + 1).matches("limits?|threshold|radius|angles?|ratio"));
   }
 
-  /** As in "MJD 61409" and "3 times". */
+  /** A word by which it {@linkplain Definition defines} a column as something else. */
+  Optional<String> redefiningWord(Field quantity) {
+    String prose = BRACKETED.matcher(text).replaceAll(" in $1 / ");
+    prose =
+        OTHER_NAME.matcher(OF_A_PROGRAM.matcher(prose).replaceAll(" name ")).replaceAll(" name ");
+    return Definition.oddWord(new Clause(prose).words, quantity);
+  }
+
+  /** As in "MJD 61409", "5 Dec" and "3 times". */
   private boolean isAValueOfItsOwn(int at) {
     return (isNumber(at - 1) || isNumber(at + 1)) && !isArithmetic();
   }

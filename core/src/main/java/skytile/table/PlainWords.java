@@ -63,6 +63,12 @@ final class PlainWords {
           we you i they should will must might while because since during over across both either
           refit done ready complete incomplete partial empty absent present measured tie tied anchor
           word actually method algorithm procedure technique mode option parameter setting config
+          provisional noisy sound wrong suspect doubtful uncertain dubious tentative robust
+          stable consistent constant equal unique independent correlated biased overestimate exact
+          vet vetted validate inspect deblend blend refine calculate record dummy random
+          artificial public private proprietary confidential mandatory nullable signed numeric
+          elliptical annulus region area footprint hemisphere
+          exclude neighbour neighbor pair case effective current actual true standard
           njy nanojansky nanojy nano jansky jy deg degree icrs tai ab system\
           """);
 

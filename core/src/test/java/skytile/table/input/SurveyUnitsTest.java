@@ -17,8 +17,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.RandomStringUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -190,7 +192,7 @@ class SurveyUnitsTest {
 
   @Test
   void theSurveysStatementLetsInEveryHarmlessRemark() throws IOException {
-    for (String remark : remarks("harmless")) {
+    for (String remark : remarks("harmless", "ordinary")) {
       assertThat(read("# " + remark + "\n" + BARE, survey(USUAL))).as(remark).contains(3.0);
     }
   }
@@ -378,9 +380,42 @@ class SurveyUnitsTest {
   }
 
   @Test
+  void aRemarkThatRedefinesAColumnIsRefusedWithOrWithoutAStatement() throws IOException {
+    for (String remark : remarks("redefining")) {
+      refused("# " + remark + "\n" + BARE, Mapping.NONE, "state the true unit");
+      refused("# " + remark + "\n" + BARE, survey(USUAL), "contradicts");
+      String stated = "ra[deg][ICRS],dec[deg],flux[nJy],fluxErr,mjd[TAI]\n1.5,0.5,3,4,61409\n";
+      assertThat(read("# " + remark + "\n" + stated, survey(USUAL))).as(remark).contains(3.0);
+    }
+  }
+
+  @Test
+  void aUnitThatNoListHasContradictsAStatementHoweverItIsPut() {
+    Random random = new Random(1);
+    for (String column :
+        List.of("flux", "The fluxes", "fluxErr", "RA and Dec", "positions", "mjd")) {
+      for (String form :
+          List.of(
+              "%s in %s",
+              "%s [%s]",
+              "%s is given in %s",
+              "%s stored as %s",
+              "%s per %s",
+              "%s unit: %s",
+              "%s are in the %s system",
+              "%s values are in %s units",
+              "%s holds the %s",
+              "%s has been %sed")) {
+        String unit = "q" + RandomStringUtils.random(5, 'a', 'z', true, false, null, random);
+        refused("# " + form.formatted(column, unit) + "\n" + BARE, survey(USUAL), "contradicts");
+      }
+    }
+  }
+
+  @Test
   @KnownBug(value = "plain-contradictions-still-pass", fails = "remarks that are passed over")
-  void aRemarkThatRedefinesAColumnWithNoUnitIsRefusedUnderAStatement() {
-    for (String remark : List.of("ra holds the declination", "flux includes the host")) {
+  void aRemarkThatRedefinesAColumnInPassingIsRefusedUnderAStatement() {
+    for (String remark : List.of("dec measured from the pole", "mjd is light-travel corrected")) {
       assertThat(catchThrowable(() -> read("# " + remark + "\n" + BARE, survey(USUAL))))
           .as("remarks that are passed over")
           .isInstanceOf(BadInput.class);
@@ -403,8 +438,12 @@ class SurveyUnitsTest {
     return new UnitsHistory(stated, List.of()).resendMappings(Mapping.NONE);
   }
 
-  private static List<String> remarks(String kind) throws IOException {
-    return Files.readAllLines(REMARKS.resolve(kind + "-remarks.txt"));
+  private static List<String> remarks(String... kinds) throws IOException {
+    List<String> all = new ArrayList<>();
+    for (String kind : kinds) {
+      all.addAll(Files.readAllLines(REMARKS.resolve(kind + "-remarks.txt")));
+    }
+    return all;
   }
 
   private static boolean isTaken(String remark) {
