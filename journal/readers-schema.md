@@ -21,6 +21,20 @@ So a schema that reads the first kind must define `Band` there, and a schema tha
 
 These were weighed against fastavro's source, and only the last was built. It encodes exactly as its version does, so a program that decodes new alerts with `latest` alone is unharmed.
 
-There are two costs. The id of `latest` is on no alert, while the numbered version keeps the written id. And a stream's header is the written form, so fastavro still cannot read older alerts with a header's schema.
+The cost is that the id of `latest` is on no alert, while the numbered version keeps the written id.
+
+## A stream's header
+
+A header's schema is a writer's, and a subscriber also keeps it as a reader's, so by the table it seemed that none could serve. But fastavro treats the two differently. It parses a file's schema afresh, while it trusts a reader's that is marked `__fastavro_parsed`, and takes the named types from its `__named_schemas`.
+The header now has both properties, and the history's record in the second defines `Band`.
+
+| option | verdict |
+| --- | --- |
+| the readers' form in the header | It has another canonical form, so the tools of 5.0 stop, and so do readers that hold a header of 5.0 |
+| the same, only for columns declared under 5.1 | It needs a mark on each column in the log, receipts, backups and the feed, and mends no survey that has the fault |
+| a further branch in the union | A reader takes the first branch of that name, which must be the written one |
+| the two properties | **Chosen.** The canonical form, the ids and the alerts stay |
+
+They are fastavro's own way to store a schema, and no part of Avro. If it drops them, the old fault is back, and the Python test shows that.
 
 A new recipe must keep each named type defined where it is today, and give each new field a default. The Python test tries each pair.
