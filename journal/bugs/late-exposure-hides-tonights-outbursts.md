@@ -1,9 +1,13 @@
 # A late exposure hides tonight's outbursts
 
-`late-exposure-hides-tonights-outbursts`. **Found by** an independent test of look-ups. After an exposure of 40 nights ago was saved, `/v1/outbursts?nights=7` no longer listed tonight's star. **It is not fixed.**
+`late-exposure-hides-tonights-outbursts`. **Found by** an independent test of look-ups. After an exposure of 40 nights ago was saved, `/v1/outbursts?nights=7` no longer listed tonight's star.
 
-**Cause.** `OutburstSearch` counts back from the night of the last published exposure, which need not be the latest night.
+**Cause.** `OutburstSearch` counted back from the night of the last published exposure, which need not be the latest night.
 
-**Why it is open.** To count back from the latest time is worse: one exposure dated far ahead by mistake would hide every real night for good, where today's fault ends with the next exposure. A fix needs a rule for such dates, and the answer would have to name its nights, since the web page works them out by today's rule. The manual now gives that rule.
+**Fix.** It counts back from the latest night (`LatestNight`), and the answer names that as `lastNight`, which the page shows.
 
-**Test**, expected to fail: `OutburstSearchTest.anOldExposureThatIsSavedLateLeavesTheLastNightsAsTheyWere`.
+**What lost.** The latest time alone: one exposure dated far ahead by mistake would hide every real night for good. The clock alone: simulated surveys run years ahead of it. So a night is passed over if no other lies within 90 before it, or if it is in the future while the survey is observing in real time.
+
+**Cost.** One more read of the register for each request, and about 20 while a later night exists. A mistake of under 90 nights, or one that lasts for two nights, counts as real while the survey is not observing, until its date has passed. Before, any next exposure ended it.
+
+**Tests.** `OutburstSearchTest.anOldExposureThatIsSavedLateLeavesTheLastNightsAsTheyWere` and `theNightsEndWithTheLatestThatIsNoMistake`. That class's model, and `WebPageClaimsTest.aBackDatedExposureDoesNotMakeItsNightTheLatest`, had the old rule as their truth, and now have the latest night.

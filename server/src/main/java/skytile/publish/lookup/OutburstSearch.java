@@ -3,6 +3,7 @@ package skytile.publish.lookup;
 import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -52,9 +53,10 @@ public final class OutburstSearch {
   /**
    * The best so far.
    *
+   * @param lastNight with which the nights end
    * @param searchedNights how many of the nights are wholly searched, up to {@code asOf}
    */
-  public record Found(long asOf, int searchedNights, List<Candidate> candidates) {}
+  public record Found(long asOf, int lastNight, int searchedNights, List<Candidate> candidates) {}
 
   private static final class Night {
     final OutburstRanking ranking = new OutburstRanking();
@@ -68,18 +70,20 @@ public final class OutburstSearch {
 
   private final Survey survey;
   private final LongSupplier nanoTime;
+  private final InstantSource clock;
   private final NavigableMap<Integer, Night> nights = new TreeMap<>();
   private final Lock turn = new ReentrantLock();
   private volatile long lastAsOf;
 
-  public OutburstSearch(Survey survey, LongSupplier nanoTime) {
+  public OutburstSearch(Survey survey, LongSupplier nanoTime, InstantSource clock) {
+    this.clock = clock;
     this.survey = survey;
     this.nanoTime = nanoTime;
   }
 
-  /** Searches for a turn at most, in so many nights that end with this exposure's. */
+  /** Searches for a turn at most, in so many nights that end with the {@link LatestNight}. */
   public Found search(ExposureRecord lastPublished, int count) {
-    int newest = Nights.of(lastPublished.mjd());
+    int newest = LatestNight.of(survey, lastPublished, Nights.at(clock.instant()));
     long asOf = lastPublished.id();
     carryForward(asOf);
     LongPredicate isWithdrawn = survey.withdrawn(asOf);
@@ -188,6 +192,6 @@ public final class OutburstSearch {
           .forEach(all::add);
       searched += night.searchedThrough >= asOf && !night.ranksAny(isWithdrawn) ? 1 : 0;
     }
-    return new Found(asOf, searched, all.bestFirst());
+    return new Found(asOf, newest, searched, all.bestFirst());
   }
 }

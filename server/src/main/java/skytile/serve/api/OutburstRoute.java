@@ -1,5 +1,6 @@
 package skytile.serve.api;
 
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -36,11 +37,13 @@ final class OutburstRoute implements OutburstSearch.Survey {
     }
   }
 
-  record RankingView(long asOf, int searchedNights, List<CandidateView> candidates) {}
+  record RankingView(
+      long asOf, int lastNight, int searchedNights, List<CandidateView> candidates) {}
 
   private final LedgerClient ledger;
   private final Lookups lookups;
-  private final OutburstSearch search = new OutburstSearch(this, System::nanoTime);
+  private final OutburstSearch search =
+      new OutburstSearch(this, System::nanoTime, InstantSource.system());
   private final HandlerLimiter limiter = new HandlerLimiter("rankings of outbursts", 8);
   private final Executor thread =
       Executors.newSingleThreadExecutor(Thread.ofVirtual().name("outbursts").factory());
@@ -60,10 +63,11 @@ final class OutburstRoute implements OutburstSearch.Survey {
     List<ExposureRecord> last = Call.await(ledger.latestPublished(1));
     OutburstSearch.Found found =
         last.isEmpty()
-            ? new OutburstSearch.Found(0, nights, List.of())
+            ? new OutburstSearch.Found(0, 0, nights, List.of())
             : search.search(last.getFirst(), nights);
     List<CandidateView> candidates = found.candidates().stream().map(CandidateView::of).toList();
-    return Response.json(200, new RankingView(found.asOf(), found.searchedNights(), candidates));
+    return Response.json(
+        200, new RankingView(found.asOf(), found.lastNight(), found.searchedNights(), candidates));
   }
 
   @Override

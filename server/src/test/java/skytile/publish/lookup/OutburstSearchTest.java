@@ -3,6 +3,7 @@ package skytile.publish.lookup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -12,6 +13,8 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import skytile.alert.Nights;
 import skytile.exposure.Band;
 import skytile.exposure.ContentHash;
@@ -20,7 +23,6 @@ import skytile.exposure.Footprint;
 import skytile.exposure.Ids;
 import skytile.publish.lookup.OutburstRanking.Candidate;
 import skytile.publish.range.Selection;
-import skytile.world.KnownBug;
 import skytile.world.Unavailable;
 
 class OutburstSearchTest {
@@ -32,9 +34,10 @@ class OutburstSearchTest {
     final List<ExposureRecord> saved = new ArrayList<>();
     final List<Candidate> alerts = new ArrayList<>();
     final List<Long> read = new ArrayList<>();
-    final OutburstSearch search = new OutburstSearch(this, () -> this.nowNanos);
+    final OutburstSearch search = new OutburstSearch(this, () -> this.nowNanos, () -> this.now);
     final Set<Long> withdrawn = new HashSet<>();
     long nowNanos;
+    Instant now = Instant.EPOCH;
     boolean fails;
 
     Survey(long seed) {
@@ -98,7 +101,12 @@ class OutburstSearchTest {
     }
 
     List<Candidate> truth(ExposureRecord last, int nights) {
-      int newest = Nights.of(last.mjd());
+      int newest =
+          saved.stream()
+              .filter(e -> e.id() <= last.id())
+              .mapToInt(e -> Nights.of(e.mjd()))
+              .max()
+              .orElseThrow();
       Set<Long> seen = new HashSet<>();
       return alerts.stream()
           .filter(a -> Ids.exposureOf(a.alertId()) <= last.id())
@@ -137,7 +145,6 @@ class OutburstSearchTest {
   }
 
   @Test
-  @KnownBug(value = "late-exposure-hides-tonights-outbursts", fails = "after an old exposure")
   void anOldExposureThatIsSavedLateLeavesTheLastNightsAsTheyWere() {
     Survey survey = new Survey(1);
     survey.add(10);
@@ -153,6 +160,35 @@ class OutburstSearchTest {
     assertThat(survey.search.search(old, 7).candidates())
         .as("after an old exposure")
         .isEqualTo(before);
+  }
+
+  /** Nights count from 61,400, and are in the order of saving. */
+  @ParameterizedTest
+  @CsvSource({
+    "0 1 2 -400 -399,        -900, 2",
+    "0 -40,                  -900, 0",
+    "0 1 2 -40,              2,    2",
+    "0 1 366 2,              -900, 2",
+    "0 1 366 2 3000 -40,     900,  2",
+    "0 1 200,                -900, 200",
+    "0 1 200 201 1,          -900, 201",
+    "0 1 11 2,               2,    2",
+    "0 1 366 367 3,          4,    3",
+    "0 1 11 2 1,             2,    2"
+  })
+  void theNightsEndWithTheLatestThatIsNoMistake(String nights, int tonight, int expected) {
+    Survey survey = new Survey(1);
+    survey.now = Instant.parse("2026-12-26T23:00:00Z").plusSeconds(86_400L * tonight);
+    assertThat(Nights.at(survey.now)).isEqualTo(61_400 + tonight);
+    // The last is saved, but not yet published.
+    for (String night : (nights + " " + (expected + 1)).split(" ", -1)) {
+      double mjd = Nights.firstMjd(61_400 + Integer.parseInt(night));
+      survey.saved.add(
+          new ExposureRecord(
+              survey.saved.size() + 1, mjd, Band.R, 0, HASH, new Footprint(0, 0, 0), 2));
+    }
+    assertThat(survey.search.search(survey.saved.get(survey.saved.size() - 2), 7).lastNight())
+        .isEqualTo(61_400 + expected);
   }
 
   @Test

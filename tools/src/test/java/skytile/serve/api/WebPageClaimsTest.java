@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
+import skytile.alert.Nights;
 import skytile.client.Client;
 import skytile.client.Outcome;
 import skytile.client.Upload;
@@ -207,7 +209,9 @@ class WebPageClaimsTest {
     browser.awaitText("#figures", "published: " + lastId);
     browser.awaitCount("#exposures [data-key='" + latest + "']", 1);
     browser.find("nav [href='#outbursts']").click();
-    browser.awaitText("#outbursts-note", "of the night of 2023-02-24");
+    double mjd = client.json("/v1/exposures/" + latest, "mjd").required("mjd").asDouble();
+    LocalDate night = LocalDate.of(1858, 11, 17).plusDays(Nights.of(mjd));
+    browser.awaitText("#outbursts-note", "exposure " + lastId + " and the night of " + night);
   }
 
   @Test

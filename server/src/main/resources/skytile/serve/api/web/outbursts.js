@@ -7,7 +7,7 @@ import { byId, fillTable, html, isInUse, minor, patch, spare } from "./dom.js";
 import { brightness, count, detectionCount, number, objectLink } from "./format.js";
 import { smallLightCurve } from "./lightcurve.js";
 import { isNewlyWithdrawn, ordersEdition, readOrders, withOrders } from "./orders.js";
-import { nightDateOf } from "./time.js";
+import { dateOf, nightDateOf } from "./time.js";
 import { lastPrimary } from "./twins.js";
 import { withdrawnMark } from "./withdrawn.js";
 
@@ -95,10 +95,9 @@ export const outburstsView = {
       return;
     }
     await readOrders(signal);
-    const { asOf, searchedNights, candidates } = await getJson("v1/outbursts", { nights }, signal);
+    const found = await getJson("v1/outbursts", { nights }, signal);
+    const { asOf, lastNight, searchedNights, candidates } = found;
     const rows = await withCurves(candidates, asOf, signal);
-    // The nights end with this exposure's, which is an old one if it was back-dated.
-    const last = asOf > 0 && (await getJson(`v1/exposures/${asOf}`, {}, signal));
     signal.throwIfAborted();
     if (isInUse(byId("candidates"))) {
       patch(byId("outbursts-note"), `${note}; paused until you leave the table`);
@@ -107,7 +106,7 @@ export const outburstsView = {
     show(rows);
     const isFinished = searchedNights === nights;
     const progress = isFinished
-      ? `in ${count(nights, "night")}, up to exposure ${asOf}${last ? ` of the night of ${nightDateOf(last.mjd)}` : ""}`
+      ? `in ${count(nights, "night")}, up to exposure ${asOf}${lastNight ? ` and the night of ${dateOf(lastNight)}` : ""}`
       : `so far; searched ${searchedNights} of ${count(nights, "night")}`;
     note = `${count(rows.length, "candidate")} ${progress}`;
     patch(byId("outbursts-note"), note);
