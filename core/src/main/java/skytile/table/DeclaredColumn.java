@@ -51,23 +51,32 @@ public record DeclaredColumn(
    * none.
    */
   public Number number(Row row) {
+    Number written = numberAsWritten(row);
+    if (written instanceof Long || !hasValue(row)) {
+      return written;
+    } else if (row.losesDigits(slot)) {
+      throw new BadInput(
+          "it is a whole number of 2^63 or more, or a large one with a decimal point, which would"
+              + " lose digits");
+    }
+    double value = written.doubleValue();
+    boolean isWhole =
+        Math.abs(value) < storage.exactIntegers()
+            && Double.compare(value, (double) (long) value) == 0
+            && !row.isRoundedToWhole(slot);
+    return isWhole ? (Number) (long) value : (Number) value;
+  }
+
+  /** The same, but that a real is never a Long, and may have lost digits. */
+  public Number numberAsWritten(Row row) {
     if (!hasValue(row)) {
       return Double.NaN;
     } else if (row.isInteger(slot)) {
       return row.integer(slot);
     } else if (row.isText(slot) && row.text(slot).matches("(?i)true|false")) {
       return truth(row);
-    } else if (row.losesDigits(slot)) {
-      throw new BadInput(
-          "it is a whole number of 2^63 or more, or a large one with a decimal point, which would"
-              + " lose digits");
     }
-    double value = real(row);
-    boolean isWhole =
-        Math.abs(value) < storage.exactIntegers()
-            && Double.compare(value, (double) (long) value) == 0
-            && !row.isRoundedToWhole(slot);
-    return isWhole ? (Number) (long) value : (Number) value;
+    return real(row);
   }
 
   private boolean hasValue(Row row) {

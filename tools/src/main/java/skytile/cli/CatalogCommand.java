@@ -8,7 +8,6 @@ import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,14 +16,11 @@ import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import skytile.catalog.CatalogWriter;
 import skytile.client.Client;
 import skytile.client.Reply;
 import skytile.client.Subscription;
 import skytile.serve.catalogs.CatalogRoutes;
 import skytile.table.Mapping;
-import skytile.table.input.CatalogReader;
-import skytile.table.input.TableFile;
 import skytile.table.input.WatchlistReader;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
@@ -60,6 +56,15 @@ final class CatalogCommand extends Subcommand {
         names = "--skip-other-tables",
         description = "Take only the file's first table that has positions.")
     private boolean skipOtherTables;
+
+    CatalogFile of(Path file) {
+      Mapping cones = WatchlistReader.mapping(columns, units);
+      return new CatalogFile(
+          file,
+          new Mapping(cones.columns(), cones.units(), Map.of(), skipOtherTables),
+          only.map(it -> it.isEmpty() ? List.of() : List.of(it.split(",", -1))),
+          skipBadRows);
+    }
   }
 
   private static final Duration PATIENCE = Duration.ofMinutes(1);
@@ -81,47 +86,32 @@ final class CatalogCommand extends Subcommand {
     String target = CatalogRoutes.ORDERS + CatalogRoutes.requireName(name);
     BadInput.require(Files.isRegularFile(file), file + " is not a file");
     // A cluster that is down, or too old, says so before a long table is read.
-    var _ = cluster.order("GET", CatalogRoutes.LIST, Optional.empty());
+    JsonNode stored = cluster.order("GET", CatalogRoutes.LIST, Optional.empty()).path("catalogs");
+    CatalogFile table = asItWasAdded(options.of(file), name, stored);
     try (Client admin = cluster.admin()) {
-      String hash = upload(file, options, admin);
+      String hash = table.write((part, bytes) -> put(admin, part, bytes), err()::println);
       Duration patience = PATIENCE.plusSeconds(sentBytes / LEAST_BYTES_PER_SECOND);
       Reply reply = admin.send("PUT", target + "?hash=" + hash, Optional.empty(), patience);
       print((reply.status() == 201 ? reply : reply.succeeded()).json());
     }
   }
 
-  private String upload(Path file, TableOptions options, Client admin) throws IOException {
-    Mapping cones = WatchlistReader.mapping(options.columns, options.units);
-    Mapping mapping =
-        new Mapping(cones.columns(), cones.units(), Map.of(), options.skipOtherTables);
-    Optional<List<String>> only =
-        options.only.map(it -> it.isEmpty() ? List.of() : List.of(it.split(",", -1)));
-    List<String> hashes = new ArrayList<>();
-    try {
-      TableFile.read(
-          file,
-          mapping,
-          (_, table) -> {
-            if (!hashes.isEmpty()) {
-              BadInput.require(
-                  options.skipOtherTables,
-                  "it has several tables of positions; give --skip-other-tables to take the first");
-              return;
-            }
-            CatalogReader reader = new CatalogReader(table, mapping, only, options.skipBadRows);
-            hashes.add(CatalogWriter.write(reader, (hash, bytes) -> put(admin, hash, bytes)));
-            reader.notes().forEach(err()::println);
-          });
-    } catch (BadInput e) {
-      // The readers give the remedies of a watchlist.
-      throw new BadInput(
-          (file + ": " + e.getMessage())
-              .replace("watchlistColumns=", "--columns ")
-              .replace("watchlistUnits=", "--units ")
-              .replaceFirst(
-                  "--units \\S*radius=\\S+$", "$0. If it is no angle, give --columns radius="));
+  /** A catalogue is added again to mend its files, and must then be read as it was at first. */
+  private CatalogFile asItWasAdded(CatalogFile table, String name, JsonNode catalogs)
+      throws IOException {
+    for (JsonNode stored : catalogs) {
+      if (stored.path("name").asText().equalsIgnoreCase(name)) {
+        Optional<CatalogFile> earlier = table.asStoredByRelease50(stored.path("hash").asText());
+        if (earlier.isPresent()) {
+          err()
+              .println(
+                  "Release 5.0 stored this table, and read it otherwise. It is kept as it was. For"
+                      + " today's reading, remove the catalog and add it again.");
+          return earlier.get();
+        }
+      }
     }
-    return hashes.getFirst();
+    return table;
   }
 
   private void put(Client admin, String hash, byte[] bytes) {

@@ -17,8 +17,9 @@ final class CatalogNames {
   private static final int MAX_CHARS = 64;
 
   /** These have their own meanings in every catalogue. */
-  private static final List<String> TAKEN =
-      List.of("row", "separationArcsec", "ra", "dec", "radius");
+  private static final List<String> OF_A_MATCH = List.of("row", "separationArcsec");
+
+  private static final List<String> OF_A_CONE = List.of("ra", "dec", "radius");
 
   /** Square brackets, or round ones around a unit, unlike those of E(B-V) and log(M*). */
   private static final Pattern UNITS =
@@ -32,7 +33,8 @@ final class CatalogNames {
   /** A name that is taken gains a number. Those go first that the table has as they are. */
   static List<String> of(List<Column> columns) {
     Set<String> taken = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    taken.addAll(TAKEN);
+    taken.addAll(OF_A_MATCH);
+    taken.addAll(OF_A_CONE);
     String[] names = new String[columns.size()];
     IntStream.range(0, names.length)
         .boxed()
@@ -41,12 +43,25 @@ final class CatalogNames {
     return List.of(names);
   }
 
+  /** It cut a name at any bracket, and refused one that was taken. */
+  static List<String> ofRelease50(List<Column> columns) {
+    return columns.stream().map(it -> legal(it.name())).toList();
+  }
+
+  static boolean isOfAMatch(String name) {
+    return OF_A_MATCH.stream().anyMatch(name::equalsIgnoreCase);
+  }
+
   private static String plain(Column column) {
     String brackets = StringUtils.substringAfter(column.title(), column.name());
     String name =
         brackets.isBlank() || UNITS.matcher(brackets).matches()
             ? column.name()
             : column.title().strip();
+    return legal(name);
+  }
+
+  private static String legal(String name) {
     return StringUtils.left(
         name.replaceAll("\\W", "_").replaceFirst("^(?![A-Za-z])", "c"), MAX_CHARS);
   }

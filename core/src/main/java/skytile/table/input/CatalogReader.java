@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import skytile.exposure.Column;
 import skytile.sky.Position;
 import skytile.table.Binding;
@@ -16,6 +17,7 @@ import skytile.table.DeclaredColumn;
 import skytile.table.Field;
 import skytile.table.Mapping;
 import skytile.table.Row;
+import skytile.table.SurveyUnits;
 import skytile.table.Table;
 import skytile.world.BadInput;
 import skytile.world.Bisection;
@@ -35,6 +37,7 @@ public final class CatalogReader {
   private final Binding binding;
   private final boolean isChosen;
   private final boolean skipsBadRows;
+  private final boolean isOfRelease50;
   private final List<String> names = new ArrayList<>(List.of("ra", "dec"));
   private final int firstOwn;
   private final boolean[] hasReals;
@@ -62,6 +65,7 @@ public final class CatalogReader {
     this.table = table;
     this.skipsBadRows = skipsBadRows;
     isChosen = only.isPresent();
+    isOfRelease50 = given.surveyUnits().isOfRelease50();
     Mapping mapping = withUsableRadius(given);
     Binding cones = Binding.ofCatalog(table, mapping);
     int[] own =
@@ -77,15 +81,32 @@ public final class CatalogReader {
       names.add(Field.RADIUS.label());
     }
     firstOwn = names.size();
-    names.addAll(CatalogNames.of(IntStream.of(own).mapToObj(table.columns()::get).toList()));
+    List<Table.Column> kept = IntStream.of(own).mapToObj(table.columns()::get).toList();
+    names.addAll(isOfRelease50 ? CatalogNames.ofRelease50(kept) : CatalogNames.of(kept));
     hasReals = new boolean[names.size()];
     needsALong = new boolean[names.size()];
     isLeftOut = new boolean[names.size()];
   }
 
+  /**
+   * The ways in which release 5.0 may have read a table, which give other hashes. It rounded long
+   * ids, and took some radii for arcsec that are none, so they only bring back what it stored.
+   */
+  public static List<Mapping> ofRelease50(Mapping given) {
+    Map<Field, String> inArcsec = new HashMap<>(given.units());
+    inArcsec.putIfAbsent(Field.RADIUS, "arcsec");
+    return Stream.of(given.units(), inArcsec)
+        .distinct()
+        .map(units -> new Mapping(given.columns(), units, given.values(), given.skipsOtherTables()))
+        .map(it -> it.ignoringRemarks().with(SurveyUnits.NONE.asInRelease50()))
+        .toList();
+  }
+
   /** A column that is only called radius may be a star's, and is then one like any other. */
   private Mapping withUsableRadius(Mapping given) {
-    if (given.columns().containsKey(Field.RADIUS) || given.units().containsKey(Field.RADIUS)) {
+    if (isOfRelease50
+        || given.columns().containsKey(Field.RADIUS)
+        || given.units().containsKey(Field.RADIUS)) {
       return given;
     }
     Map<Field, String> columns = new HashMap<>(given.columns());
@@ -116,7 +137,8 @@ public final class CatalogReader {
             .findFirst()
             .or(() -> Optional.of("it needs a name").filter(_ -> column.name().isBlank()));
     fault.ifPresent(why -> noteLeftOut(column.title(), why));
-    return fault.isEmpty() && !column.title().endsWith(".mask");
+    boolean hadNoName = isOfRelease50 && CatalogNames.isOfAMatch(column.name());
+    return fault.isEmpty() && !hadNoName && !column.title().endsWith(".mask");
   }
 
   private void noteLeftOut(String what, String why) {
@@ -176,7 +198,7 @@ public final class CatalogReader {
   private void read(Row row, int at, long[] values, boolean[] areWhole) {
     DeclaredColumn column = binding.declared().get(at - firstOwn);
     try {
-      Number value = column.number(row);
+      Number value = isOfRelease50 ? column.numberAsWritten(row) : column.number(row);
       areWhole[at] = value instanceof Long;
       values[at] = areWhole[at] ? value.longValue() : Double.doubleToLongBits(value.doubleValue());
       hasReals[at] |= !areWhole[at] && !Double.isNaN(value.doubleValue());
@@ -184,7 +206,7 @@ public final class CatalogReader {
           areWhole[at]
               && (values[at] == Long.MAX_VALUE || values[at] != (long) (double) values[at]);
       BadInput.require(
-          !hasReals[at] || !needsALong[at],
+          !hasReals[at] || !needsALong[at] || isOfRelease50,
           "it has both reals and whole numbers that would lose digits as reals");
     } catch (BadInput e) {
       String fault = row.fault("", column.name(), String.valueOf(e.getMessage())).message();

@@ -18,7 +18,6 @@ import skytile.exposure.Column;
 import skytile.table.FitsText;
 import skytile.table.ReadBudget;
 import skytile.table.Table;
-import skytile.world.KnownBug;
 
 /** Catalogues as archives give them are read rightly, and what is left out is named. */
 class CatalogReaderTest {
@@ -88,15 +87,6 @@ class CatalogReaderTest {
     assertThat(read(file, "").notes).contains("Left out id", "lose digits");
     assertThatThrownBy(() -> read(file, "", Optional.of(List.of("id")), false))
         .hasMessageContaining("lose digits");
-  }
-
-  /** A catalogue is known by its hash, which covers the types. */
-  @Test
-  @KnownBug(value = "catalog-of-5.0-cannot-be-added-again", fails = "as release 5.0 stored it")
-  void aTableWithWholeRealsCanBeReadAsRelease50ReadIt() {
-    assertThat(read("ra,dec,bits\n1,2,4.0\n", "").columns)
-        .as("the column, as release 5.0 stored it")
-        .containsEntry("bits", List.of(4.0));
   }
 
   @Test
