@@ -43,7 +43,8 @@ import skytile.world.Unavailable;
       "It checks every file first, sends them in order, and changes none."
     })
 final class ResendCommand extends Subcommand implements Callable<Integer> {
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  /** A test shortens it. */
+  Duration patience = Duration.ofMinutes(2);
 
   /** An exposure in a file, which may hold several. */
   private record Checked(Path file, int place, ContentHash hash) {
@@ -160,8 +161,8 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
   }
 
   /** A node of release 5.0 lacks the route. */
-  private static Optional<String> receiptOfCut(Client client, long id) throws InterruptedException {
-    Reply reply = client.getWithToken("/v1/exposures/" + id + "/cut", PATIENCE);
+  private Optional<String> receiptOfCut(Client client, long id) throws InterruptedException {
+    Reply reply = client.getWithToken("/v1/exposures/" + id + "/cut", patience);
     return reply.status() == HTTP_NOT_FOUND
         ? Optional.empty()
         : Optional.ofNullable(reply.succeeded().json().path("receipt").textValue());
@@ -184,7 +185,7 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
     Upload whole =
         camera.whole(receipts.attach(Uploads.checked(rows, columns, camera.coverage()), previous));
     Upload upload = receipt.map(it -> whole.with("receipt", it)).orElse(whole);
-    Outcome outcome = Reopening.waitOut(client::save, upload, PATIENCE, err()::println);
+    Outcome outcome = Reopening.waitOut(client::save, upload, patience, err()::println);
     // Its time and id were admitted once, so only other bytes need the operator's word.
     if (outcome instanceof Outcome.Refused refused
         && !refused.awaitsReopen()
@@ -192,7 +193,7 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
             || receipt.isPresent()
             || !refused.message().contains(EarlierRelease.OTHER_BYTES))) {
       outcome =
-          Reopening.waitOut(client::save, upload.with("jump", true), PATIENCE, err()::println);
+          Reopening.waitOut(client::save, upload.with("jump", true), patience, err()::println);
     }
     return switch (outcome) {
       case Outcome.Saved saved -> {

@@ -8,7 +8,6 @@ import static skytile.archive.ArchiveEndToEndTest.start;
 import static skytile.archive.ArchiveEndToEndTest.stream;
 import static skytile.archive.ArchiveEndToEndTest.succeeds;
 
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -121,10 +120,10 @@ class RecipeRestoreEndToEndTest {
       var table = UploadReader.Part.whole(UploadFormat.CSV, ByteBuffer.wrap(FOURTH.body()));
       Exposure rows = UploadReader.read(new Heading(4, 61_004, Band.R), List.of(table)).whole();
       Path file = Files.write(folder.resolve("rows-4"), ExposureFile.encode(rows));
-      resendWaitsForReopening(file, dir);
+      resendWaitsForReopeningAndThenFails(file, dir);
       Exposure leap = UploadReader.read(new Heading(4, 60_000, Band.R), List.of(table)).whole();
       Path early = Files.write(folder.resolve("rows-4-early"), ExposureFile.encode(leap));
-      resendWaitsForReopening(early, dir);
+      resendWaitsForReopeningAndThenFails(early, dir);
       assertThat(client.status().lastSaved()).isEqualTo(3);
       Path marker = Files.createFile(folder.resolve("rows-4.unsure"));
       succeeds("reopen", "--dir", dir);
@@ -134,18 +133,11 @@ class RecipeRestoreEndToEndTest {
     }
   }
 
-  /** It would go on waiting for two minutes. */
-  private static void resendWaitsForReopening(Path file, Path dir) throws Exception {
-    Process resend =
-        CommandRun.process("resend", file.toString(), "--dir", dir.toString())
-            .redirectErrorStream(true)
-            .start();
-    try (BufferedReader said = resend.inputReader()) {
-      assertThat(said.lines().filter(line -> line.contains("exposure 4")).findFirst().orElseThrow())
-          .contains("waits", "skytile reopen");
-    } finally {
-      resend.destroyForcibly().waitFor();
-    }
+  private static void resendWaitsForReopeningAndThenFails(Path file, Path dir) {
+    CommandRun resend = CommandRun.resend(file, dir, Duration.ofSeconds(5));
+    assertThat(resend.status()).as(resend.text()).isOne();
+    assertThat(resend.text())
+        .containsSubsequence("exposure 4 waits", "skytile reopen", "was refused", "skytile reopen");
   }
 
   private Path restore(String fixture) throws IOException {

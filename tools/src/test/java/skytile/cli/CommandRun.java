@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import picocli.CommandLine;
 
 /** One run of a skytile command in this JVM, with both its outputs as one text. */
 public record CommandRun(int status, String text) {
@@ -18,9 +20,20 @@ public record CommandRun(int status, String text) {
   }
 
   static CommandRun of(String... arguments) {
+    return of(Main.commandLine(), arguments);
+  }
+
+  /** It gives up after this long, and not after two minutes. */
+  public static CommandRun resend(Path file, Path dir, Duration patience) {
+    CommandLine line = Main.commandLine();
+    line.getSubcommands().get("resend").<ResendCommand>getCommand().patience = patience;
+    return of(line, "resend", file.toString(), "--dir", dir.toString());
+  }
+
+  private static CommandRun of(CommandLine line, String... arguments) {
     StringWriter text = new StringWriter();
     PrintWriter both = new PrintWriter(text, true);
-    int status = Main.commandLine().setOut(both).setErr(both).execute(arguments);
+    int status = line.setOut(both).setErr(both).execute(arguments);
     return new CommandRun(status, text.toString());
   }
 
