@@ -34,8 +34,11 @@ By then the model's flood cost more than above. These are the others' waits for 
 | the same, and in that exposure too, which we chose | 1.19, 1.25, 1.26 |
 | never live, by its name | 1.21, 1.24, 1.26 |
 
+Most of that growth came from [the rear](../the-rear.md). With no room for the spool's files it had all wait for any stream that was a little behind, and so for each of the flood's. The sum of the three waits was 10.0 times calm with that rule, and 2.6 without.
+The rear now waits for no client in what that has had before, which leaves 4.7, since the flood's first streams are new. That holds for streams over HTTP too, and `RearTest.nobodyWaitsWhileAClientReadsWhatItHasHad` shows it.
+
 We had guessed that the chain would do. But twenty first pulls are live before any has closed, and they do not keep in step, so each reads for itself.
 
-**Cost.** Past three consumers of one partition, from one login or address and within a minute, the rest give way in the exposures that were there when they began. Streams over HTTP have no such rule.
+**Cost.** Past three consumers of one partition, from one login or address and within a minute, the rest give way in the exposures that were there when they began. Streams over HTTP that keep rereading still count as live.
 
 **Test.** `RereadsTest`, and `FloodingGroupTest`, which is that model. It leaves out the senders' own time, which had most of the profile, and `GroupsBench` has not been run again at full size.

@@ -2,6 +2,7 @@ package skytile.publish.stream;
 
 import java.time.Duration;
 import org.apache.commons.lang3.ObjectUtils;
+import skytile.limit.Origin;
 import skytile.publish.range.StreamPoint;
 
 /**
@@ -67,6 +68,11 @@ final class Progress implements Rear.Member {
 
   boolean hasLongHadNoRoom() {
     return withoutRoom.lapNanos() > STOPPED.toNanos();
+  }
+
+  @Override
+  public Origin client() {
+    return stream.origin();
   }
 
   @Override

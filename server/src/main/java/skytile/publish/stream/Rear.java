@@ -10,12 +10,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import skytile.limit.Origin;
 import skytile.publish.range.StreamPoint;
 import skytile.world.Scheduler;
 
@@ -50,8 +52,12 @@ final class Rear {
    */
   private static final int MOST_COPIES = 32;
 
+  private static final int MOST_CLIENTS = 1024;
+
   /** A stream, as any thread may see it. */
   interface Member {
+    Origin client();
+
     /** It needs no alert before this. */
     StreamPoint needsFrom();
 
@@ -112,6 +118,9 @@ final class Rear {
   private final Set<Member> members = new LinkedHashSet<>();
   private final Map<Member, Hold> held = new LinkedHashMap<>();
 
+  /** How far each client's closed streams have got, the latest last. */
+  private final SequencedMap<Origin, StreamPoint> had = new LinkedHashMap<>();
+
   /** What the blocks from the rear on weigh, by where each ends. */
   private final NavigableMap<StreamPoint, Long> blocks = new TreeMap<>();
 
@@ -169,6 +178,11 @@ final class Rear {
   synchronized void leave(Member member) {
     members.remove(member);
     held.remove(member);
+    StreamPoint reached = min(member.needsFrom(), position);
+    had.putLast(member.client(), max(had.get(member.client()), reached));
+    if (had.size() > MOST_CLIENTS) {
+      had.pollFirstEntry();
+    }
     hindmost = isHindmost(member) ? null : hindmost;
   }
 
@@ -258,7 +272,7 @@ final class Rear {
       }
       if (placed.isPrompt() && placed.at.compareTo(position) >= 0) {
         along.add(placed);
-      } else if (placed.isPrompt() && member.goesOnTo(position.exposureId())) {
+      } else if (placed.isPrompt() && member.goesOnTo(position.exposureId()) && !rereads(placed)) {
         if (member.wasNear()) {
           behind.add(placed);
         }
@@ -283,6 +297,11 @@ final class Rear {
     }
     blocks.headMap(position, true).clear();
     findHorizon();
+  }
+
+  /** A client that keeps going back would have the others wait again and again. */
+  private boolean rereads(Placed placed) {
+    return placed.at.compareTo(had.getOrDefault(placed.member.client(), placed.at)) < 0;
   }
 
   /** Those who stand there fall behind the rear, and wait alone. */

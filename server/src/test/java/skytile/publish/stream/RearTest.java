@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.alert.Recipe;
 import skytile.exposure.Ids;
+import skytile.limit.Origin;
 import skytile.owner.AlertKeys;
 import skytile.owner.ListScope;
 import skytile.publish.range.StreamPoint;
@@ -40,6 +41,7 @@ class RearTest {
   private final class Stream implements Rear.Member {
     final int sheetRows;
     final Promptness promptness = new Promptness(clock.nanoTime());
+    Origin client = new Origin("client " + streams.size(), "");
     int row;
     int rowsAStep;
     int stallsAt = ROWS;
@@ -68,6 +70,11 @@ class RearTest {
           stalledNanos += STEP.toNanos();
         }
       }
+    }
+
+    @Override
+    public Origin client() {
+      return client;
     }
 
     @Override
@@ -162,6 +169,26 @@ class RearTest {
     timeOf(reader);
 
     assertThat(late.row > ROWS / 2).isEqualTo(goesOn && isNear);
+  }
+
+  /** One that resumes where its last stream broke off has had nothing of what it wants. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "1000, true", "2000, false"})
+  void nobodyWaitsWhileAClientReadsWhatItHasHad(int hadRows, boolean isWaitedFor) {
+    Stream reader = new Stream(0, 10, 200);
+    publish();
+    while (reader.row < ROWS / 2) {
+      step();
+    }
+    Stream closed = new Stream(hadRows, 0, 200);
+    rear.leave(closed);
+    Stream again = new Stream(1000, 1, 200);
+    again.client = closed.client;
+    isSpoolLosing = true;
+
+    timeOf(reader);
+
+    assertThat(again.row > ROWS / 2).isEqualTo(isWaitedFor);
   }
 
   private void publish() {
