@@ -56,10 +56,13 @@ record DeclaredBinding(List<DeclaredColumn> found, int[] columnOfSlot) {
         refuseNestedBrackets(all, wanted);
       }
     }
-    List<Table.Column> asWritten = numberAt.keySet().stream().map(all::get).toList();
     Map<Integer, Table.Column> sources = new LinkedHashMap<>();
-    numberAt.forEach(
-        (at, _) -> sources.put(at, OwnFluxes.withUnitOfItsFlux(all.get(at), asWritten)));
+    numberAt.forEach((at, _) -> sources.put(at, OwnFluxes.withUnitOfItsFlux(all.get(at), all)));
+    if (isStrict) {
+      IntStream.range(0, all.size())
+          .filter(at -> !sources.containsKey(at) && OwnFluxes.isInAnotherUnit(all.get(at)))
+          .forEach(at -> OwnFluxes.requireUnitOfPartners(all.get(at), sources.values()));
+    }
     IntArrayList slots = new IntArrayList(ofFields);
     List<DeclaredColumn> found = new ArrayList<>();
     numberAt.forEach(

@@ -8,7 +8,7 @@ import skytile.table.Declaration.Aspect;
 import skytile.table.Table.Column;
 import skytile.world.BadInput;
 
-/** Keeps a flux and its error in one unit, where both are a survey's own columns. */
+/** Keeps a flux and its error in one unit, where either is a survey's own column. */
 final class OwnFluxes {
   private static final Pattern OF_AN_ERROR =
       Pattern.compile("err(or)?|sig(ma)?|unc(ert(ainty)?)?|std(dev)?|rms|noise|i?var(iance)?");
@@ -18,25 +18,32 @@ final class OwnFluxes {
   private OwnFluxes() {}
 
   /** An error with no unit is in its flux's, as fluxErr is. */
-  static Column withUnitOfItsFlux(Column error, Collection<Column> own) {
+  static Column withUnitOfItsFlux(Column error, Collection<Column> all) {
     Matcher name = ERROR.matcher(ColumnNames.key(error.name()));
     if (!name.matches() || !unitsOf(error).isEmpty()) {
       return error;
     }
-    return own.stream()
+    return all.stream()
         .filter(flux -> ColumnNames.key(flux.name()).equals(name.group(1)))
         .findFirst()
         .map(flux -> error.with(unitsOf(flux)))
         .orElse(error);
   }
 
-  /** Throws if a column that is converted has a partner with no unit, which would not be. */
+  /** Whether it states a unit of flux that is not the alerts'. */
+  static boolean isInAnotherUnit(Column column) {
+    return unitsOf(column).stream()
+        .map(unit -> Units.scale(Field.FLUX, unit.value()))
+        .anyMatch(scale -> scale != null && scale != 1);
+  }
+
+  /** Throws if a column in another unit has a partner with no unit, which would stay as it is. */
   static void requireUnitOfPartners(Column converted, Collection<Column> own) {
     for (Column other : own) {
       if (unitsOf(other).isEmpty()
           && (mayBeErrorOf(converted, other) || mayBeErrorOf(other, converted))) {
         throw new BadInput(
-            "column %s is converted, but column %s has no unit; name its unit too"
+            "column %s states a unit, but column %s has no unit; name its unit too"
                 .formatted(Row.quote(converted.title()), Row.quote(other.title())));
       }
     }
@@ -53,10 +60,12 @@ final class OwnFluxes {
             .anyMatch(
                 rest ->
                     rest.matches(Pattern.quote(flux) + "(lo|hi|low|high|sys|stat)?")
-                        || rest.equals(flux.replace("flux", "")));
+                        || (!rest.isEmpty() && rest.equals(flux.replace("flux", ""))));
   }
 
   private static List<Declaration> unitsOf(Column column) {
-    return column.declarations().stream().filter(it -> it.aspect() == Aspect.UNIT).toList();
+    return column.declarations().stream()
+        .filter(it -> it.aspect() == Aspect.UNIT && !it.value().matches("[- ]*"))
+        .toList();
   }
 }

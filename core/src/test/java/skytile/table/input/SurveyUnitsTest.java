@@ -268,6 +268,7 @@ class SurveyUnitsTest {
     "apFlux[uJy], apFluxErr, 50000 2000",
     "apFlux[uJy], apFlux_error, 50000 2000",
     "apFlux[uJy], apFluxErr[nJy], 50000 2",
+    "apFlux[uJy], apFluxErr[-], 50000 2000",
     "apFlux[uJy], seeing, 50000 2",
     "apFlux, apFluxErr[nJy], 50 2",
     "apFlux, apFlux_err[uJy], has no unit",
@@ -293,6 +294,30 @@ class SurveyUnitsTest {
     }
     assertThat(resendMappings(""))
         .anyMatch(it -> Double.parseDouble(ownTexts(file, it, own).getLast()) == 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          flux,fluxErr,apFlux[uJy],apFluxErr | apFluxErr  | 2000.0
+          flux,fluxErr,apFlux[nJy],apFluxErr | apFluxErr  | 2.0
+          a,b,psfFlux[uJy],psfFluxErr        | psfFluxErr | 2000.0
+          a,fluxErr,flux[uJy],noise          | noise      | 2.0
+          a,fluxErr,flux[uJy],seeing         | seeing     | 2.0
+          flux,fluxErr,apFlux[uJy],e_apFlux  | e_apFlux   | has no unit
+          flux,fluxErr,apFluxErr[uJy],apFlux | apFlux     | has no unit
+          """)
+  void soTheyDoIfOnlyOneIsDeclared(String titles, String declared, String expected) {
+    List<Column> own = List.of(new Column(declared, Column.Type.DOUBLE, false));
+    String file = "ra,dec," + titles.replace("flux,", "flux[nJy],") + "\n1,2,3,4,50,2\n";
+    if (Character.isDigit(expected.charAt(0))) {
+      assertThat(ownValue(file, Mapping.NONE, own)).isEqualTo(Double.parseDouble(expected));
+    } else {
+      assertThatThrownBy(() -> ownValue(file, Mapping.NONE, own)).hasMessageContaining(expected);
+    }
+    assertThat(resendMappings("")).anyMatch(it -> ownValue(file, it, own) == 2);
   }
 
   @ParameterizedTest
