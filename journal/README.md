@@ -219,6 +219,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [The floor of plain sockets](socket-floor.md) | No `sendfile`: it cannot encrypt, and gains little for one subscriber |
 | [A night over far links](far-night.md) | Checksums from a second cluster check it. Mirrors now spread over the nodes, and keep a congested feed. That feed is **overtaken** by [the pulled one](pulled-feed.md) |
 | [A whole night on release 4](whole-night.md) | One machine plays cold fields, a backlog, a crowded run and a lost leader to 300 checked subscribers |
+| [Whole nights with the rear](nights-with-the-rear.md) | Three nights of three recover from a shortage of cores, two of them within the aim |
 | [Whole nights on release 5](nights-of-release-5.md) | Late streams collapsed on separate machines, for two causes that are fixed. One night of three still stays behind after a shortage of cores |
 | [The verifier](verifier.md) | It shares no code with the server, compares histories as digests, and has its own version of the rule |
 | [The simulation](simulation.md) | Whole clusters run on one thread from one seed, with a model in place of Raft |

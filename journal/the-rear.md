@@ -103,4 +103,4 @@ Every machine must get every history, and the links' tunnels and the readers tak
 - **1.3 s for a crowded exposure.** The first alert comes after 0.22 s, and the sockets then need 0.85 s of all cores. Nodes and readers take 34 core-seconds in all, which is over 1.05 s of 32 threads. No step of the nodes but the sockets and the histories has over 7%.
 - **A reader that is a minute behind by its own doing, with a full disk.** Those on time must have each row built now, and it must have the row built again. If the node cannot afford both, it could gain only if the others waited past their minute. It then stays behind until the load falls.
 - **A dead node under `bench paced`.** [The load needs 17.5 cores](where-the-time-goes.md#what-stands-in-the-way), and two nodes have 16. A new profile at a quarter of the size was flat: sockets 31%, compiling 10%, rendering 7%, the spool 7%. At a size that two nodes carry, [the wait is 1.4 s](bugs/false-alarms-delay-a-real-failover.md).
-- **Not run:** whole nights at full size, the night among two billion objects, and a mirror's streams. Filters that stay behind beside idle cores did not show again, so their cause is still unknown.
+- **Not run:** the night among two billion objects. [Whole nights at full size](nights-with-the-rear.md) came later. Filters that stay behind beside idle cores did not show again, so their cause is still unknown.

@@ -1,6 +1,6 @@
 # Overload lowers the rate of delivery
 
-**Fixed** by [the rear](../the-rear.md), which has each row built once however late a node is. `RecoveryTest` shows it, and fails on 5.0.0. So does the case of too little disk below, which was the expected failure. Whole nights at full size have not been run since.
+**Fixed** by [the rear](../the-rear.md), which has each row built once however late a node is. `RecoveryTest` shows it, and fails on 5.0.0. So does the case of too little disk below, which was the expected failure. [Three whole nights at full size](../nights-with-the-rear.md) all recovered.
 The rest of this file is about the earlier attempts. **Found by** [the benchmark of uneven subscribers](../uneven-subscribers.md).
 
 **How it showed.** When exposures came faster than a node could deliver them, its bytes a second fell, in the end to a tenth. After a shortage of cores, whole streams stayed two or three minutes behind for as long as exposures came.
