@@ -78,6 +78,7 @@ public final class RunningCoordinator implements AutoCloseable {
   private final GroupAdmission admission;
   private final Inheritance inheritance;
   private final SureOffsets sureOffsets = new SureOffsets();
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final GroupCoordinator service;
   private List<ServedTopic> told = List.of();
   private long tellings;
@@ -221,9 +222,17 @@ public final class RunningCoordinator implements AutoCloseable {
     }
   }
 
-  /** Fails every request that waits, so that its client looks for the next coordinator. */
+  /**
+   * Is done before any request fails for that reason. Kafka gives those in its queue an error at
+   * which clients give up, so no answer may be passed on from then on.
+   */
+  public CompletableFuture<?> closed() {
+    return closed;
+  }
+
   @Override
   public void close() {
+    closed.complete(null);
     service.shutdown();
     metrics.close();
   }

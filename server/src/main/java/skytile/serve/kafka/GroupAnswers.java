@@ -3,6 +3,7 @@ package skytile.serve.kafka;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
@@ -45,7 +46,7 @@ record GroupAnswers(
     try {
       return request.body() instanceof ListGroupsRequest it
           ? list(it)
-          : handle(request, groupsOr(Errors.NOT_COORDINATOR));
+          : withGroupsOr(Errors.NOT_COORDINATOR, groups -> handle(request, groups));
     } catch (RuntimeException e) {
       if (Futures.cause(e) instanceof ApiException refused) {
         return request.refusal(refused);
@@ -143,7 +144,10 @@ record GroupAnswers(
     if (front.view().get().coordinator() != front.self()) {
       return new ListGroupsResponseData();
     }
-    LoginsGroups groups = groupsOr(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    return withGroupsOr(Errors.COORDINATOR_LOAD_IN_PROGRESS, groups -> list(request, groups));
+  }
+
+  private ListGroupsResponseData list(ListGroupsRequest request, LoginsGroups groups) {
     ListGroupsResponseData all = groups.await(groups.service().listGroups(context, request.data()));
     return all.setGroups(
         all.groups().stream()
@@ -152,8 +156,19 @@ record GroupAnswers(
             .toList());
   }
 
-  private LoginsGroups groupsOr(Errors refusal) {
+  /** The refusal is for when no coordinator runs here from the work's start to its end. */
+  private <T> T withGroupsOr(Errors refusal, Function<LoginsGroups, T> work) {
     RunningCoordinator coordinator = front.groups().coordinator().orElseThrow(refusal::exception);
-    return new LoginsGroups(coordinator, context, login, abandoned, patience);
+    try {
+      T answer = work.apply(new LoginsGroups(coordinator, context, login, abandoned, patience));
+      if (!coordinator.closed().isDone()) {
+        return answer;
+      }
+    } catch (RuntimeException e) {
+      if (!coordinator.closed().isDone()) {
+        throw e;
+      }
+    }
+    throw refusal.exception();
   }
 }

@@ -60,7 +60,7 @@ record LoginsGroups(
 
   /** A join lasts until the other members have joined too, or their time is up. */
   <T> T await(CompletableFuture<T> answer) {
-    FutureWaits.forAny(List.of(answer, abandoned), patience.toNanos());
+    FutureWaits.forAny(List.of(answer, abandoned, coordinator.closed()), patience.toNanos());
     if (!answer.isDone()) {
       throw new Unavailable("the client has gone, or its group has not answered");
     }
