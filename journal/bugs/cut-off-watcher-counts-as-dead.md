@@ -1,19 +1,16 @@
-# A watcher that is cut off for long loses its chips to the deadline
+# A watcher that was cut off for long lost its chips to the deadline
 
-`cut-off-watcher-counts-as-dead`. **Open. Found by** a reading of [the roll call](../roll-call.md#what-is-left).
+`cut-off-watcher-counts-as-dead`. **Found by** a reading of [the roll call](../roll-call.md).
 
-Beside other senders, a watcher that no node hears for the deadline and 15 s counts as dead, so that a dead one cannot stop the survey. If it was only cut off, or frozen together with its node, the exposure is saved without its chips. They were never acknowledged. A voter that was away until the leader died may also lack the newest watcher.
+**How it showed.** Beside other senders, a watcher that no node heard for the deadline and 15 s counted as dead, and the exposure was saved without its chips. So did one that was killed or stopped for that long. A voter that had been away could also lead without knowing of the newest watcher.
 
-The contract wants both that a deadline gives up only silent writers, and that dead ones do not stop the survey.
+**The proof that kept it open** said that a raft's machine without power and one whose cable is pulled look alike, so whatever goes on without the first loses the chips of the second. That is true. But it took for granted that the survey must go on without the first.
+The contract asks that only of dead *writers*, and says that a watcher never lets the deadline run while a fault keeps it from sending. The brief prefers a delay to a loss. And by default a dead watcher with over a tenth of the chips already stopped the survey.
 
-**A second reader tried to find a fix,** on paper. Take a raft's machine that loses power for good, and one whose cable is pulled for an hour. The cluster receives the same from both for that hour. If it ever saves without the first, it does so without the second.
+**Fix.** Time alone gives no watcher up. [Evidence or an operator does](../roll-call.md#when-a-watcher-stops-counting), and `status` names the watcher and the command. A new leader takes the newest list among a majority of the voters.
 
-| option | why it fails |
-| --- | --- |
-| Wait until a watcher says goodbye, or an operator does | A dead raft stops the survey, which the deadline exists to prevent |
-| Count it dead only once its connection is closed | Power loss closes none. An open one already gains two minutes, and any longer time only moves the edge |
-| Add its chips afterwards | The exposure's alerts are issued, and later ones depend on them |
+**Cost.** A machine that dies with its watcher now stops the survey until it is back, or somebody runs `skip --watcher`. Writers that die behind a running watcher, and workers that send over HTTP, still do not. There are two new messages and an admin route. The node no longer vouches for open connections.
 
-So the operator must choose, and `--at-least` is that choice: by default no watcher with over a tenth of the chips is ever given up.
+**Tests.** In `DeadlineSimulationTest`, `aWatcherThatIsOnlyCutOffIsStillAwaitedWhenItIsHeardAgain` was the expected failure, and the six tests after it have the other cases. `ChipManifestsEndToEndTest.aWatcherThatIsGoneHoldsTheDeadlineUntilItIsSkipped` has the command.
 
-**Test.** `DeadlineSimulationTest.aWatcherThatIsOnlyCutOffIsStillAwaitedWhenItIsHeardAgain` is expected to fail.
+Four tests asserted that a watcher is given up after a time, which is this bug. Two of them now assert that it is not. The two of the open connection went with that mechanism, since a closed one now holds the deadline too.

@@ -6,6 +6,6 @@
 
 **Fix.** Time counts only while a sender waits, and the deadline passes only after [the roll call](../roll-call.md), which a dead or frozen watcher cannot answer.
 
-**Cost.** A watcher that is gone for good holds other senders' deadline once, for 15 s. Nodes ask the leader twice a second for each waiting request, and not every 4 s.
+**Cost.** A watcher that is gone for good [holds other senders' deadline](cut-off-watcher-counts-as-dead.md). Nodes ask the leader twice a second for each waiting request, and not every 4 s.
 
 **Test.** `DeadlineSimulationTest`; `WayInModelEndToEndTest`, with `WATCHER_IS_KILLED` and `WATCHER_HANGS`.

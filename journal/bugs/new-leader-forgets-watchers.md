@@ -4,8 +4,8 @@
 
 **Cause.** The list of watchers was only in the leader's memory.
 
-**Fix.** The leader sends the live watchers to the voters at each change, and every 2 s while there are any. Each keeps them in the file `watchers` of its data folder. A node that begins to lead counts them as just heard. [The roll call](../roll-call.md#who-remembers-the-watchers) has the other options.
+**Fix.** The leader sends the live watchers to the voters at each change, and every 2 s while there are any. Each keeps them in the file `watchers` of its data folder. A node that begins to lead takes the newest copy among a majority. [The roll call](../roll-call.md#who-remembers-the-watchers) has the other options.
 
-**Cost.** A new message and a small file, both only where a watcher runs. A watcher that died before a failover may hold one more deadline for 15 s. The log is unchanged.
+**Cost.** A new message and a small file, both only where a watcher runs. The log is unchanged.
 
 **Test.** `DeadlineSimulationTest.aNewLeaderWaitsForTheWatchersOfTheLast`, after the death of the leader or of every node.

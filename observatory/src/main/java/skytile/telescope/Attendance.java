@@ -179,15 +179,27 @@ final class Attendance implements AutoCloseable {
         news.drainPermits();
       }
     } catch (InterruptedException closed) {
-      // The leader counts the watcher as gone after a while.
+      // The watcher has ended.
     }
+  }
+
+  /** The last word of a watcher that is told to end. It takes back any offer. */
+  void signOff() throws InterruptedException {
+    close();
+    if (client.isPresent()) {
+      Reply _ = client.get().post(targetFor(word.offer + 1) + "&stopped=true", PATIENCE);
+    }
+  }
+
+  private String targetFor(long offer) {
+    return "/v1/watchers?offer=%s,%s&folder=%s"
+        .formatted(run, offer, URLEncoder.encode(folder, UTF_8));
   }
 
   private void tell(Client to) throws InterruptedException {
     Word now = word;
     String target =
-        "/v1/watchers?offer=%s,%s&folder=%s"
-                .formatted(run, now.offer, URLEncoder.encode(folder, UTF_8))
+        targetFor(now.offer)
             + now.exposureId.map(id -> "&exposureId=" + id).orElse("")
             + (now.withheld == 0 ? "" : "&withheld=" + now.withheld)
             + (now.answers.isEmpty()

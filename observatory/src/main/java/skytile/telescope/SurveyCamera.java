@@ -33,6 +33,11 @@ public record SurveyCamera(BitSet chips, boolean coverage, boolean oneTable) {
             camera.path("oneTable").asBoolean());
   }
 
+  /** That is no part of this record, since it does not bear on how chips are read. */
+  static boolean hasDeadline(Client client) throws InterruptedException {
+    return client.json("/v1/camera").path("camera").hasNonNull("deadlineSeconds");
+  }
+
   boolean isDeclared() {
     return !chips.isEmpty();
   }

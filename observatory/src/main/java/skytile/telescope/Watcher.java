@@ -227,18 +227,47 @@ public final class Watcher implements AutoCloseable {
   }
 
   /** Lets those deadlines pass for which nothing sound can be left in the folder. */
-  private void answer(List<Attendance.Call> calls) throws IOException {
+  private void answer(List<Attendance.Call> calls) throws IOException, InterruptedException {
     List<Attendance.Call> answers = new ArrayList<>();
     for (Attendance.Call call : index.unreadable.isEmpty() ? calls : List.<Attendance.Call>of()) {
       long id = call.exposureId();
       List<ExposureManifest> manifests = read(id);
       if (manifests.size() == manifestsOf(id).size()
-          && (manifests.isEmpty() || hasNoMore(id, manifests))) {
+          && (manifests.isEmpty() || hasNoMore(id, manifests))
+          && !expectsACoverage(id, manifests)) {
         answers.add(call);
       }
     }
     attendance.answer(answers, exposures.withheldChips());
     attendance.requireLetIn();
+  }
+
+  /**
+   * Without a deadline no writer is given up, and the roll is called only for chips that no
+   * coverage has named. They are left out on purpose, unless the folder shows that more is to come.
+   */
+  private boolean expectsACoverage(long id, List<ExposureManifest> manifests)
+      throws IOException, InterruptedException {
+    Long before = index.byId.lowerKey(id);
+    long usual =
+        before != null ? LoneCoverage.countAmong(read(before)) : manifests.isEmpty() ? 1 : 0;
+    if (LoneCoverage.countAmong(manifests) >= usual || SurveyCamera.hasDeadline(connection.get())) {
+      return false;
+    }
+    report.trouble(
+        ("waiting for a coverage of exposure %s, since some chips have none and the camera has no"
+                + " deadline. If no more comes, seal one with no rows")
+            .formatted(id));
+    return true;
+  }
+
+  /** Tells the cluster that it was told to end, and has no fault. Any thread may call it. */
+  public void signOff() {
+    try {
+      attendance.signOff();
+    } catch (InterruptedException | BadInput _) {
+      // The cluster then takes it for one that was killed.
+    }
   }
 
   @Override

@@ -109,6 +109,7 @@ public final class Controller {
   private final IdentityHashMap<ClusterMap, byte[]> lastEncoded = new IdentityHashMap<>();
   private long foundingTerm;
   private Supplier<List<ClusterStatus.WaitingExposure>> waiting = List::of;
+  private Runnable alsoTick = () -> {};
 
   /**
    * Prepares to lead.
@@ -189,6 +190,11 @@ public final class Controller {
     waiting = exposures;
   }
 
+  /** Adds a step to each of its rounds. */
+  public void alsoTick(Runnable step) {
+    alsoTick = step;
+  }
+
   public void start() {
     world
         .loop()
@@ -199,6 +205,7 @@ public final class Controller {
               due.observe(stateMachine.ledger());
               longDue.observe(stateMachine.ledger());
               duties.ifPresent(LeaderDuties::tick);
+              alsoTick.run();
             });
   }
 

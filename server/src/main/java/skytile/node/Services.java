@@ -235,19 +235,20 @@ public final class Services {
             resolver::lackOfMemory);
     storedExposures = new StoredExposures(world, peers, replicas, shards(), heartbeat::map);
     homes.judgeBy(controller::takesFiles);
-    controller.reportWaiting(
+    ChipService chips =
         new ChipService(
-                world,
-                peers,
-                stateMachine,
-                saves,
-                ledger,
-                storedExposures::read,
-                CameraRoutes::cameraIn,
-                CameraRoutes::allCamerasIn,
-                heartbeat::leastMemoryMib,
-                root)
-            ::waiting);
+            world,
+            peers,
+            stateMachine,
+            saves,
+            ledger,
+            storedExposures::read,
+            CameraRoutes::cameraIn,
+            CameraRoutes::allCamerasIn,
+            heartbeat::leastMemoryMib,
+            root);
+    controller.reportWaiting(chips::waiting);
+    controller.alsoTick(chips::tick);
     new Membership(stateMachine, peers, config.replication(), controller::needFor);
   }
 

@@ -14,6 +14,7 @@ import skytile.save.chips.ChipDigest;
 import skytile.save.chips.ChipRequests.AwaitChips;
 import skytile.save.chips.ChipRequests.ChipBody;
 import skytile.save.chips.ChipRequests.ChipHeading;
+import skytile.save.chips.ChipRequests.ChipOffer;
 import skytile.save.chips.ChipRequests.ChipOutcome;
 import skytile.save.chips.ChipRequests.HandInChips;
 import skytile.save.chips.ChipRequests.Pending;
@@ -73,6 +74,20 @@ final class ChipWorker {
             terms,
             sent.chips(),
             sent.offer(),
+            sent.units());
+    send();
+  }
+
+  /** As the offer of a watcher, which has this one chip. */
+  void offer(ChipOffer offer) {
+    sent =
+        new ChipHeading(
+            sent.heading(),
+            sent.previous(),
+            false,
+            sent.terms(),
+            sent.chips(),
+            Optional.of(offer),
             sent.units());
     send();
   }

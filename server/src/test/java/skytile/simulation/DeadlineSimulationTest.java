@@ -23,19 +23,20 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.UploadReceipt;
 import skytile.save.chips.ChipRequests.Attend;
 import skytile.save.chips.ChipRequests.ChipOffer;
-import skytile.save.chips.ChipRequests.NoteConnected;
 import skytile.save.chips.ChipRequests.RollCall;
+import skytile.save.chips.ChipRequests.SkipWatcher;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.DeclarationService.Declare;
 import skytile.save.ledger.Skips;
 import skytile.serve.api.DeclarationKind;
 import skytile.simulation.Site.Machine;
-import skytile.world.KnownBug;
 
 /** The leader's side of a deadline, with workers that send a chip each. */
 class DeadlineSimulationTest {
   private static final int CHIPS = 9;
   private static final Duration A_WHILE = Duration.ofSeconds(90);
+
+  private static final String FOLDER = "host:/inbox";
 
   private Site site;
   private Machine client;
@@ -163,7 +164,7 @@ class DeadlineSimulationTest {
   }
 
   @Test
-  void aWatcherHoldsTheDeadlineOfOtherSendersUntilItAnswersOrStaysAway() {
+  void aWatcherHoldsTheDeadlineOfOtherSendersUntilItAnswers() {
     start(1, 2, 1);
     attend(List.of());
     ChipWorker first = sending(1);
@@ -172,36 +173,30 @@ class DeadlineSimulationTest {
       attend(List.of());
     }
     assertThat(first.answer).isEmpty();
-    List<String> problems = new ArrayList<>();
-    site.insist(it -> it.ledger().status(), it -> problems.add(it.waiting().toString()));
-    await(() -> !problems.isEmpty());
-    assertThat(problems.getFirst()).contains("the watcher of host:/inbox");
+    assertThat(waiting()).contains("the watcher of host:/inbox has not said");
     attend(attend(List.of()).stream().map(RollCall::number).toList());
     rest(1500);
     assertThat(first.isSaved()).isTrue();
-
-    ChipWorker second = sending(2);
-    rest(12_000);
-    assertThat(second.answer).isEmpty();
-    rest(6000);
-    assertThat(second.isSaved()).isTrue();
   }
 
   @Test
-  @KnownBug(value = "cut-off-watcher-counts-as-dead", fails = "the others' answer")
   void aWatcherThatIsOnlyCutOffIsStillAwaitedWhenItIsHeardAgain() {
     start(1, 2, 1);
     attend(List.of());
     ChipWorker others = sending(1);
-    rest(30_000);
+    for (int minute = 0; minute < 10; minute++) {
+      rest(60_000);
+    }
+    assertThat(waiting()).contains("has been away for 600 s", "skip --watcher 'host:/inbox'");
     attend(List.of());
+    assertThat(others.answer).isEmpty();
 
-    assertThat(others.answer).as("the others' answer").isEmpty();
+    new ChipWorker(site, client, 1, 1, Band.R, List.of()).offer(new ChipOffer(7, 1));
+    answerUntil(new ChipOffer(7, 1), others::isSaved);
+    assertThat(saved(1).missingChips()).doesNotContain(0, 1);
   }
 
-  /**
-   * The watcher stalls with the leader, or with every node. Once it is dead, nobody waits again.
-   */
+  /** The watcher stalls with the leader, or with every node. Once skipped, it holds nobody. */
   @ParameterizedTest
   @MethodSource("seeds")
   void aNewLeaderWaitsForTheWatchersOfTheLast(int seed) {
@@ -210,15 +205,102 @@ class DeadlineSimulationTest {
     rest(1000);
     replaceLeader(seed % 2 == 0);
     ChipWorker first = sending(1);
-    rest(19_000);
+    rest(60_000);
     assertThat(first.answer).isEmpty();
-    await(first::isSaved);
+    site.insist(it -> it.ledger().askLeader(new SkipWatcher(FOLDER)), _ -> {});
+    rest(2000);
+    assertThat(first.isSaved()).isTrue();
 
     rest(1000);
     replaceLeader(seed % 2 == 0);
     ChipWorker second = sending(2);
     rest(15_000);
     assertThat(second.isSaved()).isTrue();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soDoesOneThatWasDownWhenTheWatcherCame(int seed) {
+    start(seed, 2, 1);
+    Machine leader = site.machines.get(site.log.leader().orElseThrow());
+    List<Integer> voters = leader.services.ledger().map().orElseThrow().voters();
+    List<Machine> absent =
+        site.machines.stream()
+            .filter(it -> !it.equals(leader) && voters.contains(it.member.id()))
+            .limit((voters.size() - 1) / 2)
+            .toList();
+    absent.forEach(it -> it.life.kill());
+    attend(List.of());
+    rest(1000);
+    leader.life.kill();
+    absent.forEach(site::start);
+    rest(20_000);
+    site.start(leader);
+    ChipWorker others = sending(1);
+    rest(15_000);
+    assertThat(others.answer).as(site.timeline::story).isEmpty();
+  }
+
+  @Test
+  void anotherRunOnItsFolderSpeaksForAWatcherThatWasKilled() {
+    start(1, 2, 1);
+    attend(List.of());
+    rest(60_000);
+    ChipWorker others = sending(1);
+    rest(10_000);
+    answerUntil(new ChipOffer(8, 0), others::isSaved);
+  }
+
+  @Test
+  void anExposureThatIsWholeWithoutAWatcherShowsThatItIsNotNeeded() {
+    start(1, 2, 1);
+    attend(List.of());
+    rest(20_000);
+    IntStream.range(0, CHIPS)
+        .forEach(chip -> new ChipWorker(site, client, 1, chip, Band.R, List.of()).send());
+    assertThat(saved(1).missingChips()).isEmpty();
+    ChipWorker next = sending(2);
+    rest(3000);
+    assertThat(next.isSaved()).isTrue();
+  }
+
+  @Test
+  void butNotOneThatHasTheChipsWhichItOfferedBeforeItWasCutOff() {
+    start(1, 2, 1);
+    attend(List.of());
+    ChipWorker own = new ChipWorker(site, client, 1, 0, Band.R, List.of());
+    own.offer(new ChipOffer(7, 1));
+    rest(1000);
+    own.leave();
+    new ChipWorker(site, client, 1, 1, Band.R, List.of()).send();
+    rest(30_000);
+    IntStream.range(2, CHIPS)
+        .forEach(chip -> new ChipWorker(site, client, 1, chip, Band.R, List.of()).send());
+    assertThat(saved(1).missingChips()).isEmpty();
+    ChipWorker next = sending(2);
+    rest(60_000);
+    assertThat(next.answer).isEmpty();
+  }
+
+  @Test
+  void aWatcherThatWasStoppedIsAwaitedOnlyWhileNobodyElseHasItsChips() {
+    start(1, 2, 1);
+    attend(List.of());
+    ChipWorker own = new ChipWorker(site, client, 1, 1, Band.R, List.of());
+    own.offer(new ChipOffer(7, 1));
+    answerUntil(new ChipOffer(7, 1), own::isSaved);
+    tell(new Attend(new ChipOffer(7, 2), Optional.empty(), FOLDER, List.of(), 0, true));
+    rest(1000);
+    replaceLeader(true);
+    ChipWorker others = sending(2);
+    rest(60_000);
+    assertThat(others.answer).isEmpty();
+
+    new ChipWorker(site, client, 2, 1, Band.R, List.of()).send();
+    await(others::isSaved);
+    ChipWorker alone = sending(3);
+    rest(3000);
+    assertThat(alone.isSaved()).isTrue();
   }
 
   private void replaceLeader(boolean withAllOthers) {
@@ -228,19 +310,6 @@ class DeadlineSimulationTest {
     rest(10_000);
     victims.forEach(site::start);
     rest(20_000);
-  }
-
-  @Test
-  void anIdleWatcherWhoseConnectionIsOpenGetsTwoMinutesMore() {
-    start(1, 2, 1);
-    attend(List.of());
-    ChipWorker waiting = sending(1);
-    for (int second = 1; second <= 145; second++) {
-      site.insist(it -> it.ledger().askLeader(new NoteConnected(7)), _ -> {});
-      rest(1000);
-      assertThat(waiting.answer.isEmpty() || second > 135).isTrue();
-    }
-    assertThat(waiting.isSaved()).isTrue();
   }
 
   @ParameterizedTest
@@ -283,7 +352,27 @@ class DeadlineSimulationTest {
   }
 
   private List<RollCall> attend(List<Long> answers) {
-    Attend word = new Attend(new ChipOffer(7, 0), Optional.empty(), "host:/inbox", answers, 0);
+    return tell(new Attend(new ChipOffer(7, 0), Optional.empty(), FOLDER, answers, 0, false));
+  }
+
+  private void answerUntil(ChipOffer latest, BooleanSupplier isDone) {
+    List<Long> answers = List.of();
+    for (int turn = 0; turn < 20 && !isDone.getAsBoolean(); turn++) {
+      Attend word = new Attend(latest, Optional.empty(), FOLDER, answers, 0, false);
+      answers = tell(word).stream().map(RollCall::number).toList();
+      rest(250);
+    }
+    assertThat(isDone.getAsBoolean()).as(site.timeline::story).isTrue();
+  }
+
+  private String waiting() {
+    List<String> answers = new ArrayList<>();
+    site.insist(it -> it.ledger().status(), it -> answers.add(it.waiting().toString()));
+    await(() -> !answers.isEmpty());
+    return answers.getFirst();
+  }
+
+  private List<RollCall> tell(Attend word) {
     List<List<RollCall>> calls = new ArrayList<>();
     site.insist(it -> it.ledger().askLeader(word), it -> calls.add(it.calls()));
     await(() -> !calls.isEmpty());

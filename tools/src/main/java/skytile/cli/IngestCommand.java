@@ -140,7 +140,13 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
       if (metrics != null) {
         WatcherMetrics.serve(metrics, watcher);
       }
-      watcher.run();
+      Thread signOff = new Thread(watcher::signOff, "sign-off");
+      Runtime.getRuntime().addShutdownHook(signOff);
+      try {
+        watcher.run();
+      } finally {
+        Runtime.getRuntime().removeShutdownHook(signOff);
+      }
     }
   }
 }

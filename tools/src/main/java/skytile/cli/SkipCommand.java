@@ -1,12 +1,16 @@
 package skytile.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URLEncoder;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import skytile.world.BadInput;
 
 @Command(
     name = "skip",
@@ -17,8 +21,15 @@ import picocli.CommandLine.Parameters;
 final class SkipCommand extends Subcommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
-  @Parameters(paramLabel = "ID", description = "The exposure's id.")
-  private long id;
+  @Parameters(paramLabel = "ID", arity = "0..1", description = "The exposure's id.")
+  private Optional<Long> exposure = Optional.empty();
+
+  @Option(
+      names = "--watcher",
+      paramLabel = "HOST:FOLDER",
+      description =
+          "In place of an exposure, give up the chips of a watcher that is away, until it is back.")
+  private Optional<String> watcher = Optional.empty();
 
   @Option(
       names = "--previous",
@@ -31,6 +42,19 @@ final class SkipCommand extends Subcommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    if (watcher.isEmpty()) {
+      skip(exposure.orElseThrow(() -> new BadInput("give an exposure's id, or --watcher")));
+      return 0;
+    }
+    BadInput.require(
+        exposure.isEmpty() && previous.isEmpty() && !cancel,
+        "--watcher takes no id, --previous or --cancel; to take it back, start the watcher");
+    cluster.order("/v1/admin/skip-watcher?folder=" + URLEncoder.encode(watcher.get(), UTF_8));
+    out().printf("No deadline waits for the watcher of %s until it is back.%n", watcher.get());
+    return 0;
+  }
+
+  private void skip(long id) throws InterruptedException {
     JsonNode answer =
         cluster.order(
             "/v1/admin/skip/%s?cancel=%s%s"
@@ -53,6 +77,5 @@ final class SkipCommand extends Subcommand implements Callable<Integer> {
     } else {
       out().printf("Exposure %s is skipped.%n", id);
     }
-    return 0;
   }
 }

@@ -35,6 +35,7 @@ import skytile.exposure.Chips;
 import skytile.node.TestCluster;
 import skytile.world.Await;
 import skytile.world.Folders;
+import skytile.world.KnownBug;
 
 /**
  * Manifests of single chips, and a declared camera, with a real node and a watcher that is stepped.
@@ -403,12 +404,16 @@ class ChipManifestsEndToEndTest {
     assertThat(client.exposures(1)).isEmpty();
   }
 
-  private void sealCoverage(int id, String name, int... chips) throws Exception {
+  private static String coverageOf(int... chips) {
     StringBuilder table = new StringBuilder(WatchRig.COVERAGE.lines().findFirst().orElseThrow());
     for (int chip : chips) {
       table.append("\n%1$s,900,%1$s.5,0,%2$s.5,0,%2$s.5,2,%1$s.5,2".formatted(chip, chip + 1));
     }
-    write(inbox, name + ".csv", table + "\n");
+    return table + "\n";
+  }
+
+  private void sealCoverage(int id, String name, int... chips) throws Exception {
+    write(inbox, name + ".csv", coverageOf(chips));
     manifest(inbox, name, "exposure " + id, name + ".csv");
   }
 
@@ -433,6 +438,10 @@ class ChipManifestsEndToEndTest {
         new Upload(id, 60_000 + id, "r", Upload.CSV, rows.getBytes(StandardCharsets.UTF_8))
             .ofChips(Chips.format(IntStream.of(chips).boxed().toList()))
             .withReceipts(receipt, Optional.empty());
+    return sendElsewhere(upload);
+  }
+
+  private CompletableFuture<Outcome> sendElsewhere(Upload upload) {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     Thread.startVirtualThread(
         () -> {
@@ -470,20 +479,42 @@ class ChipManifestsEndToEndTest {
     assertThat(coveredChips()).containsExactly(0, 1, 2);
   }
 
+  /**
+   * Steps the watcher until the leader has waited this long for more, or has saved the exposure.
+   */
+  private void watchWhileItWaits(int id, int seconds) throws Exception {
+    watchUntil("it has waited", () -> hasWaited(id, seconds));
+  }
+
+  private boolean hasWaited(int id, int seconds) throws Exception {
+    Client.Status status = client.status();
+    return status.lastSaved() >= id
+        || status.json().path("waiting").path(0).path("seconds").asDouble() > seconds;
+  }
+
   @Test
-  void aSilentWatcherHoldsTheDeadlineWhileItsConnectionIsOpen() throws Exception {
+  void aWatcherThatIsGoneHoldsTheDeadlineUntilItIsSkipped() throws Exception {
     succeeds("camera", "--chips=0-3", "--deadline=0.1", "--dir", home);
-    try (Client frozen = cluster.client()) {
-      frozen.post("/v1/watchers?offer=7,0&folder=inbox", Duration.ofMinutes(1)).succeeded();
-      CompletableFuture<Outcome> others = sendElsewhere(1, Optional.empty(), 0, 1, 2);
-      Await.until(
-          "the time of a watcher that has ended is over",
-          () ->
-              others.isDone()
-                  || client.status().json().path("waiting").path(0).path("seconds").asDouble()
-                      > 17);
-      assertThat(others).isNotDone();
+    try (Client gone = cluster.client()) {
+      gone.post("/v1/watchers?offer=7,0&folder=raft:/inbox", Duration.ofMinutes(1)).succeeded();
     }
+    CompletableFuture<Outcome> others = sendElsewhere(1, Optional.empty(), 0, 1, 2);
+    Await.until("it is long gone", () -> hasWaited(1, 17));
+    assertThat(others).isNotDone();
+    assertThat(client.status().json().path("problems").toString())
+        .contains("skytile skip --watcher 'raft:/inbox'");
+    assertThat(fails("skip", "--watcher=/inbox", "--dir", home)).contains("[raft:/inbox]");
+    succeeds("skip", "--watcher=raft:/inbox", "--dir", home);
+    assertThat(others.join()).isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  void oneThatWasStoppedAndHadNoChipsDoesNot() throws Exception {
+    succeeds("camera", "--chips=0-3", "--deadline=0.1", "--dir", home);
+    watcher.poll();
+    watcher.signOff();
+    assertThat(sendElsewhere(1, Optional.empty(), 0, 1, 2).join())
+        .isInstanceOf(Outcome.Saved.class);
   }
 
   @Test
@@ -514,6 +545,57 @@ class ChipManifestsEndToEndTest {
     sealCoverage(1, "e1-coverage-b", 3);
     watchUntilItSays("saved 1 exposure");
     assertThat(coveredChips()).containsExactly(0, 2, 3);
+  }
+
+  /** Another sender's, for these chips. */
+  private CompletableFuture<Outcome> sendCoverageElsewhere(int id, int... chips) {
+    byte[] table = coverageOf(chips).getBytes(StandardCharsets.UTF_8);
+    return sendElsewhere(new Upload(id, 60_000 + id, "r", Upload.CSV, table).ofChips("coverage"));
+  }
+
+  @Test
+  void withoutADeadlineAWatchersCoverageIsAwaitedHoweverLateItIs() throws Exception {
+    succeeds("camera", "--chips=0-3", "--coverage", "--dir", home);
+    watcher.poll();
+    var _ = sendElsewhere(1, Optional.empty(), 0, 1, 2, 3);
+    var _ = sendCoverageElsewhere(1, 0, 1, 2);
+    watchWhileItWaits(1, 7);
+    sealCoverage(1, "e1-coverage", 3);
+    watchUntil("it is saved", () -> client.status().lastSaved() == 1);
+    assertThat(coveredChips()).containsExactly(0, 1, 2, 3);
+
+    var _ = sendElsewhere(2, Optional.empty(), 0, 1, 2, 3);
+    CompletableFuture<Outcome> second = sendCoverageElsewhere(2, 0, 1, 2);
+    watchUntilItSays("waiting for a coverage of exposure 2");
+    sealCoverage(2, "e2-coverage");
+    watchUntil("one with no rows ends the wait", second::isDone);
+    assertThat(second.join()).isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  void soAreAsManyOverHttpAsTheLastExposureHad() throws Exception {
+    succeeds("camera", "--chips=0-3", "--coverage", "--dir", home);
+    var _ = sendCoverageElsewhere(1, 0, 1, 2);
+    var _ = sendCoverageElsewhere(1, 3);
+    sendElsewhere(1, Optional.empty(), 0, 1, 2, 3).join();
+    cluster.kill(0);
+    cluster.restart(0);
+    var _ = sendElsewhere(2, Optional.empty(), 0, 1, 2, 3);
+    var _ = sendCoverageElsewhere(2, 0, 1, 2);
+    Await.until("it has waited", () -> hasWaited(2, 7));
+    assertThat(sendCoverageElsewhere(2, 3).join()).isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  @KnownBug(value = "second-coverage-is-not-awaited", fails = "the late coverage")
+  void soIsASecondOneOverHttpThatNothingForetold() throws Exception {
+    succeeds("camera", "--chips=0-3", "--coverage", "--dir", home);
+    var _ = sendElsewhere(1, Optional.empty(), 0, 1, 2, 3);
+    var _ = sendCoverageElsewhere(1, 0, 1, 2);
+    Await.until("it has waited", () -> hasWaited(1, 30));
+    assertThat(sendCoverageElsewhere(1, 3).join())
+        .as("the late coverage")
+        .isInstanceOf(Outcome.Saved.class);
   }
 
   @Test

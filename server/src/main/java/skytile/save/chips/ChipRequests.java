@@ -45,19 +45,36 @@ public final class ChipRequests {
    * @param folder with its machine, which outlasts a restart
    * @param answers the roll calls after which it has looked, and found no more than it offers
    * @param withheld the chips of its largest group of another time or band than its offer
+   * @param isStopped whether this is its last word, since it was told to end
    */
   public record Attend(
-      ChipOffer latest, Optional<Long> exposureId, String folder, List<Long> answers, long withheld)
+      ChipOffer latest,
+      Optional<Long> exposureId,
+      String folder,
+      List<Long> answers,
+      long withheld,
+      boolean isStopped)
       implements Request<RollCalls> {}
 
-  /** This run of a watcher says nothing, but its connection is open. */
-  public record NoteConnected(long watcher) implements Request<Boolean> {}
+  /** An operator's word that no deadline is to wait for the watcher of this folder. */
+  public record SkipWatcher(String folder) implements Request<Boolean> {}
 
-  /** From the leader to the voters: the watchers that do not count as dead. */
-  public record KeepWatchers(List<LiveWatcher> live) implements Request<Boolean> {}
+  /** From the leader of this term to the voters. Its later words have higher numbers. */
+  public record KeepSenders(long term, long number, KnownSenders senders)
+      implements Request<Boolean> {}
 
-  /** One run of a watcher. */
-  public record LiveWatcher(long watcher, String folder) {}
+  /** From a new leader to the voters. */
+  public record GetSenders() implements Request<KeepSenders> {}
+
+  /** As in {@link Senders}. */
+  public record KnownSenders(List<KeptWatcher> watchers, int loneCoverages) {}
+
+  /**
+   * One run of a watcher.
+   *
+   * @param stoppedWith the parts of its last offer, if it was stopped
+   */
+  public record KeptWatcher(long watcher, String folder, Optional<List<Integer>> stoppedWith) {}
 
   /**
    * The deadlines whose time is up.

@@ -26,11 +26,11 @@ import skytile.save.chips.ChipRequests.ChipHeading;
 import skytile.save.chips.ChipRequests.ChipOutcome;
 import skytile.save.chips.ChipRequests.HandInChips;
 import skytile.save.chips.ChipRequests.NoteComing;
-import skytile.save.chips.ChipRequests.NoteConnected;
 import skytile.save.chips.ChipRequests.NoteEarly;
 import skytile.save.chips.ChipRequests.Pending;
 import skytile.save.chips.ChipRequests.SendAgain;
 import skytile.save.chips.ChipRequests.Settled;
+import skytile.save.chips.ChipRequests.SkipWatcher;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.LedgerStateMachine;
 import skytile.save.ledger.RowQuery;
@@ -48,9 +48,6 @@ import skytile.world.World;
 public final class ChipService {
   /** What a sender is told to wait after a 425 or a 503. */
   public static final Duration RETRY_AFTER = Duration.ofSeconds(1);
-
-  /** For so long a watcher's open connection stands in for its word. Its machine may be gone. */
-  public static final Duration WATCHER_PAUSED = Duration.ofMinutes(2);
 
   /** One exposure's worth of requests may wait for their turn. More are refused at once. */
   private static final int MAX_EARLY = Ids.MAX_CHIP + 2;
@@ -90,13 +87,13 @@ public final class ChipService {
             leastMemoryMib,
             turnaways,
             savedChips,
-            new RosterCopy(world, peers, folder));
+            new Senders(world.loop(), stateMachine, new RosterCopy(world, peers, folder)));
     peers.handleOnLoop(
-        NoteConnected.class,
-        note -> {
-          gatherings.seeConnected(note.watcher());
-          return stateMachine.leads() ? completedFuture(true) : LedgerStateMachine.notLeading();
-        });
+        SkipWatcher.class,
+        order ->
+            stateMachine.leads() && gatherings.skipWatcher(order.folder())
+                ? completedFuture(true)
+                : LedgerStateMachine.notLeading());
     peers.handleOnLoop(
         Attend.class,
         word ->
@@ -118,6 +115,11 @@ public final class ChipService {
           turnaways.noteEarly(note.exposureId(), note.previous());
           return completedFuture(true);
         });
+  }
+
+  /** To be called at each heartbeat. */
+  public void tick() {
+    gatherings.tick();
   }
 
   /** The exposures that senders are trying to save, and cannot yet. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import skytile.cluster.Timeouts;
 import skytile.exposure.Assembly;
 import skytile.exposure.CheckedExposure;
@@ -36,7 +37,7 @@ final class Gathering {
   /** Where the camera has no deadline. It is under the wait that the status calls a problem. */
   private static final Duration MORE_COVERAGE = Duration.ofSeconds(5);
 
-  /** Stands for the coverage among the chips that are expected. */
+  /** Stands for the coverage among the parts of an exposure, which are otherwise its chips. */
   private static final int WHOLE_COVERAGE = -1;
 
   /** What has come, at one moment. Any thread may use it. */
@@ -127,9 +128,29 @@ final class Gathering {
 
   /** Notes that chips are on their way. None stands for the whole coverage. */
   void expect(List<Integer> coming, long nowNanos) {
-    for (int chip : coming.isEmpty() ? List.of(WHOLE_COVERAGE) : coming) {
+    for (int chip : partsOf(coming)) {
       expectedUntilNanos.put(chip, nowNanos + IN_TRANSIT.toNanos());
     }
+  }
+
+  static List<Integer> partsOf(ChipHeading sent) {
+    return partsOf(sent.chips());
+  }
+
+  private static List<Integer> partsOf(List<Integer> chips) {
+    return chips.isEmpty() ? List.of(WHOLE_COVERAGE) : chips;
+  }
+
+  /** The {@linkplain #partsOf parts} that it waits for. */
+  List<Integer> lacks(DeclaredCamera camera) {
+    return Stream.concat(
+            awaited(camera).stream().boxed(),
+            Stream.of(WHOLE_COVERAGE).filter(_ -> awaitsCoverage(camera)))
+        .toList();
+  }
+
+  int loneCoverages() {
+    return piles.loneCoverages();
   }
 
   /** Notes that some sender was told to come back at this time. */

@@ -2,6 +2,7 @@ package skytile.save.chips;
 
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,6 +76,9 @@ final class Gatherings {
 
   private static final int MAX_OPEN = 16;
 
+  /** Of the watchers that hold a deadline, in the status. */
+  private static final int MAX_NAMED = 3;
+
   /** A roll call's number is exact in any reader of JSON. */
   private static final long CALL_NUMBERS = 1L << 53;
 
@@ -134,12 +138,11 @@ final class Gatherings {
   private final SavedChips savedChips;
   private final Watch watch;
   private final Watchers watchers;
-  private final RosterCopy roster;
+  private final Senders senders;
   private final Map<Long, Deadline> deadlines = new TreeMap<>();
   private final List<Open> open = new ArrayList<>();
   private final Map<Long, Ending> ended = new HashMap<>();
   private boolean isReviewDue;
-  private long inheritedInTerm;
 
   Gatherings(
       World world,
@@ -150,7 +153,7 @@ final class Gatherings {
       IntSupplier leastMemoryMib,
       Turnaways turnaways,
       SavedChips savedChips,
-      RosterCopy roster) {
+      Senders senders) {
     this.world = world;
     this.loop = world.loop();
     this.stateMachine = stateMachine;
@@ -160,9 +163,9 @@ final class Gatherings {
     this.leastMemoryMib = leastMemoryMib;
     this.turnaways = turnaways;
     this.savedChips = savedChips;
-    this.roster = roster;
+    this.senders = senders;
     this.watch = new Watch(loop);
-    this.watchers = new Watchers(loop);
+    this.watchers = senders.watchers;
   }
 
   /** Notes that chips are in transit, which the ledger would admit. */
@@ -176,8 +179,8 @@ final class Gatherings {
     if (sent.units().filter(it -> !it.equals(currentUnits())).isPresent()) {
       return new SendAgain(OTHER_UNITS);
     }
-    inheritWatchers();
-    sent.offer().ifPresent(watchers::see);
+    senders.review();
+    sent.offer().ifPresent(it -> watchers.see(it, sent.heading().id(), Gathering.partsOf(sent)));
     if (sent.offer().filter(watchers::isWithdrawn).isPresent()) {
       return new SendAgain(WITHDRAWN);
     }
@@ -196,7 +199,7 @@ final class Gatherings {
 
   /** Takes a watcher's word, and gives the roll calls. */
   RollCalls attend(Attend word) {
-    inheritWatchers();
+    senders.review();
     watchers.hear(word);
     // An offer stays until the next is here, for the sake of other senders if that never comes.
     if (word.exposureId().isEmpty()) {
@@ -216,24 +219,22 @@ final class Gatherings {
             .toList());
   }
 
-  void seeConnected(long watcher) {
-    inheritWatchers();
-    watchers.seeConnected(watcher);
-  }
-
-  private void inheritWatchers() {
-    if (stateMachine.leads() && inheritedInTerm != stateMachine.term()) {
-      inheritedInTerm = stateMachine.term();
-      watchers.inherit(roster.live());
+  /** The voters change also while nobody sends, and new ones must learn of the senders. */
+  void tick() {
+    if (stateMachine.leads() && camera.get().isPresent()) {
+      senders.review();
     }
   }
 
-  private void shareWatchers() {
-    inheritWatchers();
-    if (stateMachine.leads()) {
-      Duration limit = camera.get().flatMap(DeclaredCamera::deadline).orElse(Duration.ZERO);
-      roster.share(watchers.live(limit), stateMachine.ledger().map().orElseThrow().voters());
+  /** Returns false if it is too early to say. */
+  boolean skipWatcher(String folder) {
+    senders.review();
+    if (!senders.areKnown()) {
+      return false;
     }
+    watchers.skip(folder);
+    review();
+    return true;
   }
 
   private void dropOffers(Predicate<ChipOffer> which) {
@@ -255,7 +256,6 @@ final class Gatherings {
         if (!one.isSaving && sent.offer().filter(it -> !one.chips.holds(it)).isPresent()) {
           return completedFuture(Optional.of(Ending.of(new SendAgain(WITHDRAWN))));
         }
-        sent.offer().ifPresent(watchers::see);
         one.wantedNanos = loop.nanoTime();
         one.awaitedNanos = one.wantedNanos;
       }
@@ -296,17 +296,24 @@ final class Gatherings {
         Chips.format(one.chips.awaited(now)),
         one.chips.awaitsCoverage(now),
         one.chips.sinceNews(loop.nanoTime()).toMillis() / 1e3,
-        one.chips.deadline(now).flatMap(limit -> whatHolds(one, now, limit)));
+        one.chips.deadline(now).flatMap(_ -> whatHolds(one, now)));
   }
 
-  private Optional<String> whatHolds(Open one, DeclaredCamera now, Duration limit) {
-    List<String> folders = awaitedWatchers(one, limit);
+  private Optional<String> whatHolds(Open one, DeclaredCamera now) {
+    List<Watchers.Awaited> awaited = awaitedWatchers(one, now);
     if (!one.hasSenders()) {
       return Optional.of("no sender waits for its answer");
-    } else if (!folders.isEmpty()) {
+    } else if (!awaited.isEmpty()) {
       return Optional.of(
-          "the watcher of %s has not said that it has no more".formatted(folders.getFirst()));
-    } else if (mayBeOutnumbered(one, limit)) {
+          awaited.stream()
+              .limit(MAX_NAMED)
+              .map(Watchers.Awaited::describe)
+              .collect(joining(", and ")));
+    } else if (expectsACoverage(one, now)) {
+      return Optional.of(
+          "the last exposure had %s coverages. Send the rest, if only with no rows"
+              .formatted(senders.loneCoverages));
+    } else if (mayBeOutnumbered(one)) {
       return Optional.of(
           "more chips than these may be of another time or band; see what the watchers do not"
               + " send");
@@ -317,22 +324,30 @@ final class Gatherings {
         .filter(_ -> !one.chips.mayGoShort(now));
   }
 
+  /** Without a deadline no writer is given up, and only the past shows that more is to come. */
+  private boolean expectsACoverage(Open one, DeclaredCamera now) {
+    return now.deadline().isEmpty() && one.chips.loneCoverages() < senders.loneCoverages;
+  }
+
   /** The largest group may be split among watchers, and be the smaller at each. */
-  private boolean mayBeOutnumbered(Open one, Duration limit) {
+  private boolean mayBeOutnumbered(Open one) {
     int rival = one.rivals().stream().mapToInt(Open::votes).max().orElse(0);
-    long withheld = watchers.withheldOf(one.id(), limit);
+    long withheld = watchers.withheldOf(one.id());
     return withheld > 0 && withheld + rival > one.votes();
   }
 
   /** An offer of plainly another time or band is faulty, and holds nothing up. */
-  private List<String> awaitedWatchers(Open one, Duration limit) {
+  private List<Watchers.Awaited> awaitedWatchers(Open one, DeclaredCamera now) {
     Predicate<ChipOffer> hasCome =
         offer ->
             one.chips.holds(offer)
                 || one.rivals().stream()
                     .anyMatch(it -> it.chips.holds(offer) && !it.chips.isNear(one.chips));
     return callFor(one.id())
-        .map(call -> watchers.awaitedFor(new RollCall(one.id(), call.number()), limit, hasCome))
+        .map(
+            call ->
+                watchers.awaitedFor(
+                    new RollCall(one.id(), call.number()), one.chips.lacks(now), hasCome))
         .orElse(List.of());
   }
 
@@ -379,7 +394,7 @@ final class Gatherings {
   }
 
   private void review() {
-    shareWatchers();
+    senders.review();
     for (Open one : unsaved()) {
       Optional<DeclaredCamera> now = cameraOf(one);
       turnaways.retryAtNanos(one.id()).ifPresent(one.chips::expectRetry);
@@ -441,8 +456,10 @@ final class Gatherings {
       loop.execute(watch::signal);
     }
     return callFor(one.id()).filter(it -> one.awaitedNanos - it.nanos() > 0).isPresent()
-        && awaitedWatchers(one, limit).isEmpty()
-        && !mayBeOutnumbered(one, limit);
+        && senders.areKnown()
+        && awaitedWatchers(one, now).isEmpty()
+        && !expectsACoverage(one, now)
+        && !mayBeOutnumbered(one);
   }
 
   /** One sender with a wrong time must not have the others refused, so most chips decide. */
@@ -489,6 +506,10 @@ final class Gatherings {
                 loop),
         ending -> {
           one.isSaving = false;
+          if (ending.flatMap(Ending::saved).isPresent()) {
+            senders.loneCoverages = one.chips.loneCoverages();
+            senders.review();
+          }
           ending.ifPresent(it -> end(one, it));
         },
         failure -> {

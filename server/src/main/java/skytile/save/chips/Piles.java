@@ -52,6 +52,11 @@ final class Piles {
     return lacking;
   }
 
+  /** How many coverages came alone, and from no watcher. */
+  int loneCoverages() {
+    return (int) layers.stream().filter(it -> it.isCoverage && it.offer.isEmpty()).count();
+  }
+
   void add(ChipHeading sent, ChipBody body) {
     Layer own =
         new Layer(

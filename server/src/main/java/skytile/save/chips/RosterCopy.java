@@ -1,82 +1,110 @@
 package skytile.save.chips;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
-import skytile.save.chips.ChipRequests.KeepWatchers;
-import skytile.save.chips.ChipRequests.LiveWatcher;
+import skytile.save.chips.ChipRequests.GetSenders;
+import skytile.save.chips.ChipRequests.KeepSenders;
+import skytile.save.chips.ChipRequests.KnownSenders;
 import skytile.wire.Wire;
 import skytile.world.Disk;
 import skytile.world.Futures;
 import skytile.world.World;
 
 /**
- * A voter's copy of the leader's list of live {@link Watchers}, so that the next leader waits for
- * them too. It is kept in a file, and so outlasts a restart. The control thread owns it.
+ * A voter's copy of whom the leader waits for, so that the next leader waits for them too. It is
+ * kept in a file, and so outlasts a restart. The control thread owns it.
  */
 final class RosterCopy {
   private static final Logger LOG = LoggerFactory.getLogger(RosterCopy.class);
   private static final String FILE = "watchers";
+  private static final KeepSenders NONE = new KeepSenders(0, 0, new KnownSenders(List.of(), 0));
+  private static final Comparator<KeepSenders> BY_AGE =
+      Comparator.comparingLong(KeepSenders::term).thenComparingLong(KeepSenders::number);
 
   private final World world;
   private final Peers peers;
   private final Disk disk;
-  private List<LiveWatcher> live;
-  private CompletableFuture<?> writing = CompletableFuture.completedFuture(null);
+  private KeepSenders kept;
+  private CompletableFuture<?> writing = completedFuture(null);
   private long sharedNanos;
 
   RosterCopy(World world, Peers peers, Disk disk) {
     this.world = world;
     this.peers = peers;
     this.disk = disk;
-    live = read(disk);
+    kept = read(disk);
     sharedNanos = world.loop().nanoTime();
+    peers.handleOnLoop(GetSenders.class, _ -> completedFuture(kept));
     peers.handleOnLoop(
-        KeepWatchers.class,
+        KeepSenders.class,
         order -> {
-          keep(order.live());
-          return CompletableFuture.completedFuture(true);
+          keep(order);
+          return completedFuture(true);
         });
   }
 
-  private static List<LiveWatcher> read(Disk disk) {
+  private static KeepSenders read(Disk disk) {
     try {
-      return disk.read(FILE)
-          .map(bytes -> Wire.decode(KeepWatchers.class, bytes).live())
-          .orElse(List.of());
+      return disk.read(FILE).map(bytes -> Wire.decode(KeepSenders.class, bytes)).orElse(NONE);
     } catch (UncheckedIOException | Wire.Malformed e) {
       LOG.warn("cannot read the list of watchers, who are known again once they report", e);
-      return List.of();
+      return NONE;
     }
   }
 
-  List<LiveWatcher> live() {
-    return live;
+  /**
+   * Gives the newest copy among a majority of these voters, since this one may have been away. It
+   * gives none if too few answer.
+   */
+  void fetch(List<Integer> voters, Consumer<KnownSenders> onNewest) {
+    List<KeepSenders> copies = new ArrayList<>();
+    for (int voter : voters) {
+      Futures.listen(
+          world.loop(),
+          peers.call(voter, new GetSenders()),
+          copy -> {
+            copies.add(copy);
+            if (copies.size() == voters.size() / 2 + 1) {
+              KeepSenders newest = Collections.max(copies, BY_AGE);
+              onNewest.accept(newest.senders());
+            }
+          },
+          _ -> {});
+    }
   }
 
   /** Tells the voters of a change at once, and repeats it for any that was away. */
-  void share(List<LiveWatcher> now, List<Integer> voters) {
-    if (now.equals(live)
-        && (now.isEmpty() || !world.loop().hasPassed(Timeouts.SILENT, sharedNanos))) {
+  void share(long term, KnownSenders now, List<Integer> voters) {
+    boolean isNew = !now.equals(kept.senders()) || (kept.term() != term && !kept.equals(NONE));
+    if (isNew) {
+      keep(new KeepSenders(term, kept.number() + 1, now));
+    } else if (kept.equals(NONE) || !world.loop().hasPassed(Timeouts.SILENT, sharedNanos)) {
       return;
     }
     sharedNanos = world.loop().nanoTime();
-    keep(now);
     for (int voter : voters) {
       if (voter != peers.self()) {
-        var _ = peers.call(voter, new KeepWatchers(now));
+        var _ = peers.call(voter, kept);
       }
     }
   }
 
-  private void keep(List<LiveWatcher> now) {
-    if (!now.equals(live)) {
-      live = now;
-      byte[] bytes = Wire.encode(KeepWatchers.class, new KeepWatchers(now));
+  /** Terms begin again with a new log, so another term's word is taken whatever its number. */
+  private void keep(KeepSenders now) {
+    if (now.term() != kept.term() || now.number() > kept.number()) {
+      kept = now;
+      byte[] bytes = Wire.encode(KeepSenders.class, now);
       writing =
           writing.handleAsync(
               (_, _) -> {

@@ -1,6 +1,7 @@
 package skytile.save.chips;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,29 +11,72 @@ import java.util.SequencedMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import skytile.cluster.Timeouts;
+import skytile.exposure.ExposureRecord;
 import skytile.save.chips.ChipRequests.Attend;
 import skytile.save.chips.ChipRequests.ChipOffer;
-import skytile.save.chips.ChipRequests.LiveWatcher;
+import skytile.save.chips.ChipRequests.KeptWatcher;
 import skytile.save.chips.ChipRequests.RollCall;
+import skytile.world.BadInput;
 import skytile.world.Scheduler;
 
 /**
  * The watchers that the leader has heard from. A watcher stands between writers and the cluster, so
- * its silence is not theirs: no deadline passes until it has answered the roll call. Only one that
- * stays away counts as dead, with its writers. The control thread owns it.
+ * its silence is not theirs: no deadline passes until it has answered the roll call. A dead one
+ * cannot be told from one that is cut off, so time alone gives none up. That takes one of these:
+ *
+ * <ul>
+ *   <li>Another run watches its folder.
+ *   <li>While it is away, an exposure is saved that lacks no chip and has none from it.
+ *   <li>It said that it was stopped, and its chips come from elsewhere, or it had none.
+ *   <li>An operator skips it.
+ * </ul>
+ *
+ * <p>The control thread owns it.
  */
 final class Watchers {
   private static final int MAX_WATCHERS = 1024;
 
+  /** One that has yet to answer a roll call, and for how long it has been silent. */
+  record Awaited(String folder, Duration silence) {
+    String describe() {
+      return silence.compareTo(Timeouts.SILENT) < 0
+          ? "the watcher of %s has not said that it has no more".formatted(folder)
+          : ("the watcher of %1$s has been away for %2$s s. Start it again, or if its chips will"
+                  + " not come, run \"skytile skip --watcher '%1$s'\"")
+              .formatted(folder, silence.toSeconds());
+    }
+  }
+
   private final class Known {
-    final long metNanos = loop.nanoTime();
+    long metNanos = loop.nanoTime();
     long spokeNanos = metNanos;
-    long seenNanos = metNanos;
     String folder = "";
     long offer;
     Optional<Long> exposureId = Optional.empty();
     List<Long> answers = List.of();
     long withheld;
+
+    /** Of its last offer, as in {@link Gathering#lacks}. */
+    List<Integer> parts = List.of();
+
+    boolean isStopped;
+    boolean isGivenUp;
+
+    /** The last saved exposure when it was first found to be away. */
+    Optional<Long> awayAfter = Optional.empty();
+
+    boolean isAway() {
+      return loop.hasPassed(Timeouts.LOST, spokeNanos);
+    }
+
+    boolean isSilent() {
+      return loop.hasPassed(Timeouts.SILENT, spokeNanos);
+    }
+
+    /** Whether it was stopped, and an exposure that lacks these parts shows that none is its. */
+    boolean isRetired(Collection<Integer> lacking) {
+      return isStopped && isAway() && (parts.isEmpty() || !lacking.containsAll(parts));
+    }
   }
 
   private final Scheduler loop;
@@ -49,7 +93,9 @@ final class Watchers {
     Known own = of(word.latest().watcher());
     own.folder = word.folder();
     own.spokeNanos = loop.nanoTime();
-    own.seenNanos = own.spokeNanos;
+    own.awayAfter = Optional.empty();
+    own.isGivenUp = false;
+    own.isStopped |= word.isStopped();
     if (word.latest().number() >= own.offer) {
       own.offer = word.latest().number();
       own.exposureId = word.exposureId();
@@ -57,62 +103,101 @@ final class Watchers {
       own.withheld = word.withheld();
     }
     known.putLast(word.latest().watcher(), own);
-    known
-        .values()
-        .removeIf(
-            it ->
-                it.folder.equals(own.folder)
-                    && own.metNanos - it.spokeNanos > 0
-                    && loop.hasPassed(Timeouts.SILENT, it.spokeNanos));
+    Predicate<Known> isReplaced =
+        it ->
+            it.folder.equals(own.folder)
+                && (it.isAway() || (own.metNanos - it.spokeNanos > 0 && it.isSilent()));
+    if (own.parts.isEmpty()) {
+      known.values().stream().filter(isReplaced).forEach(it -> own.parts = it.parts);
+    }
+    known.values().removeIf(isReplaced);
   }
 
-  /** Notes a request that waits with this offer. */
-  void see(ChipOffer offer) {
+  /** Notes a request that waits with this offer, which has these parts of an exposure. */
+  void see(ChipOffer offer, long exposureId, List<Integer> parts) {
     Known own = of(offer.watcher());
     if (offer.number() > own.offer) {
       own.offer = offer.number();
+      own.exposureId = Optional.of(exposureId);
       own.answers = List.of();
     }
-    seeConnected(offer.watcher());
+    own.parts = parts;
   }
 
-  void seeConnected(long watcher) {
-    Known own = known.get(watcher);
-    if (own != null && !loop.hasPassed(ChipService.WATCHER_PAUSED, own.spokeNanos)) {
-      own.seenNanos = loop.nanoTime();
+  /** Gives up those that the survey has shown that it does without. */
+  void review(Optional<ExposureRecord> lastSaved) {
+    for (Known one : known.values()) {
+      if (one.awayAfter.isEmpty() && one.isAway()) {
+        one.awayAfter = Optional.of(lastSaved.map(ExposureRecord::id).orElse(0L));
+      }
+      one.isGivenUp |=
+          (one.folder.isEmpty() && one.isAway())
+              || lastSaved.filter(it -> didWithout(it, one)).isPresent();
     }
   }
 
-  /** An earlier leader's watchers get as long to find this one as if they had just spoken. */
-  void inherit(List<LiveWatcher> live) {
-    for (LiveWatcher each : live) {
+  private static boolean didWithout(ExposureRecord saved, Known one) {
+    return one.awayAfter.filter(id -> id < saved.id()).isPresent()
+        && !one.exposureId.equals(Optional.of(saved.id()))
+        && (saved.missingChips().isEmpty() || one.isRetired(saved.missingChips()));
+  }
+
+  /** The operator's word. What it has offered stays, and it counts again if it speaks. */
+  void skip(String folder) {
+    List<Known> named = known.values().stream().filter(it -> it.folder.equals(folder)).toList();
+    BadInput.require(
+        !named.isEmpty(),
+        "no watcher of %s is known; those that count are %s"
+            .formatted(folder, counted().map(it -> it.getValue().folder).distinct().toList()));
+    BadInput.require(
+        named.stream().allMatch(it -> it.isStopped || it.isSilent()),
+        "the watcher of %s is running; see its last message, or stop it first".formatted(folder));
+    named.forEach(it -> it.isGivenUp = true);
+  }
+
+  void forgetAll() {
+    known.clear();
+  }
+
+  /** An earlier leader's watchers count as silent since just before any that this one has met. */
+  void inherit(List<KeptWatcher> kept) {
+    long sinceNanos = loop.nanoTime() - Timeouts.SILENT.toNanos();
+    for (KeptWatcher each : kept) {
+      if (!known.containsKey(each.watcher())) {
+        of(each.watcher()).spokeNanos = sinceNanos;
+      }
       Known own = of(each.watcher());
       own.folder = each.folder();
-      own.seenNanos = loop.nanoTime();
-      own.spokeNanos = own.seenNanos - 1; // before any that takes over its folder
+      each.stoppedWith().ifPresent(parts -> own.parts = parts);
+      own.isStopped |= each.stoppedWith().isPresent();
     }
   }
 
-  /** Those that do not count as dead, in a fixed order. */
-  List<LiveWatcher> live(Duration deadline) {
-    return alive(deadline)
-        .map(it -> new LiveWatcher(it.getKey(), it.getValue().folder))
-        .sorted(Comparator.comparingLong(LiveWatcher::watcher))
+  /** Those that count, in a fixed order. */
+  List<KeptWatcher> kept() {
+    return counted()
+        .filter(it -> !it.getValue().folder.isEmpty())
+        .map(
+            it ->
+                new KeptWatcher(
+                    it.getKey(),
+                    it.getValue().folder,
+                    Optional.of(it.getValue().parts).filter(_ -> it.getValue().isStopped)))
+        .sorted(Comparator.comparingLong(KeptWatcher::watcher))
         .toList();
   }
 
   /** Each offers one group of an exposure's chips. At most so many of another are kept back. */
-  long withheldOf(long exposureId, Duration deadline) {
-    return alive(deadline)
+  long withheldOf(long exposureId) {
+    return counted()
         .map(Map.Entry::getValue)
         .filter(it -> it.exposureId.equals(Optional.of(exposureId)))
         .mapToLong(it -> it.withheld)
         .sum();
   }
 
-  private Stream<Map.Entry<Long, Known>> alive(Duration deadline) {
-    return known.entrySet().stream()
-        .filter(it -> !loop.hasPassed(Timeouts.LOST.plus(deadline), it.getValue().seenNanos));
+  private Stream<Map.Entry<Long, Known>> counted() {
+    return known.entrySet().stream().filter(it -> !it.getValue().isGivenUp);
   }
 
   private Known of(long watcher) {
@@ -133,17 +218,20 @@ final class Watchers {
   }
 
   /**
-   * The folders of those that have yet to answer a roll call. An answer counts only once what the
-   * watcher has offered is here.
+   * Those that have yet to answer the roll call of an exposure that lacks these parts, the longest
+   * silent first. An answer counts only once what the watcher has offered is here.
    */
-  List<String> awaitedFor(RollCall call, Duration deadline, Predicate<ChipOffer> hasCome) {
-    return alive(deadline)
+  List<Awaited> awaitedFor(RollCall call, List<Integer> lacking, Predicate<ChipOffer> hasCome) {
+    return counted()
+        .filter(it -> !it.getValue().isRetired(lacking))
         .filter(
             it ->
                 !it.getValue().answers.contains(call.number())
                     || (it.getValue().exposureId.equals(Optional.of(call.exposureId()))
                         && !hasCome.test(new ChipOffer(it.getKey(), it.getValue().offer))))
-        .map(it -> it.getValue().folder)
+        .map(Map.Entry::getValue)
+        .map(it -> new Awaited(it.folder, Duration.ofNanos(loop.nanoTime() - it.spokeNanos)))
+        .sorted(Comparator.comparing(Awaited::silence).reversed())
         .toList();
   }
 }

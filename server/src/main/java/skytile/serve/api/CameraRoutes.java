@@ -82,7 +82,8 @@ public final class CameraRoutes {
             "remove"),
         Route.of("POST", "/v1/admin/skip/{exposureId}", call -> skip(call, ledger))
             .taking("previous", "cancel")
-            .needing(Route.Access.ADMIN));
+            .needing(Route.Access.ADMIN),
+        WatcherRoute.skipping(ledger));
   }
 
   private static Optional<DeclaredCamera> camera(Query query) {

@@ -324,6 +324,7 @@ final class ChipRoute {
       boolean isWhole =
           listed.isEmpty()
               || checked.givenCoverage().outlines().chips().stream()
+                  .filter(it -> !parameters.heading().missingChips().contains(it.chip()))
                   .anyMatch(it -> !listed.get(it.chip()));
       return (isWhole ? Chips.all() : listed).stream().boxed().toList();
     }

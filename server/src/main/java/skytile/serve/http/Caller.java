@@ -3,7 +3,6 @@ package skytile.serve.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
-import io.netty.util.AttributeKey;
 import io.netty.util.NetUtil;
 import java.net.Inet6Address;
 import java.net.InetAddress;
@@ -27,9 +26,6 @@ public final class Caller implements Holder {
 
   /** But no longer than this many stalls, which is a minute. */
   private static final int MOST_STALLS = 20;
-
-  /** How long a connection may be idle, where that is not the usual limit. */
-  static final AttributeKey<Duration> IDLE = AttributeKey.valueOf("idle");
 
   private final ChannelHandlerContext context;
   private final Origin origin;
@@ -59,16 +55,6 @@ public final class Caller implements Holder {
     String last = hops.substring(hops.lastIndexOf(',') + 1).strip();
     origin =
         group.orElseGet(() -> new Origin(addressOf(context.channel()), clientAt(last).orElse("")));
-  }
-
-  /** Whether the connection is open, which it may be long after the answer. */
-  public boolean isConnected() {
-    return context.channel().isActive();
-  }
-
-  /** Lets the connection be idle for this long from now on. */
-  public void allowIdle(Duration time) {
-    context.channel().attr(IDLE).set(time);
   }
 
   static String addressOf(Channel channel) {

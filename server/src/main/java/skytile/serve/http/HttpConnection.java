@@ -9,7 +9,6 @@ import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -144,10 +143,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           return;
         }
         current = null;
-        closeAfter(
-            context,
-            Objects.requireNonNullElse(
-                context.channel().attr(Caller.IDLE).get(), server.limits().idle()));
+        closeAfter(context, server.limits().idle());
       } else if (current == null && unread.peek() instanceof HttpRequest request) {
         input.taken(unread.remove());
         keepOpen();
