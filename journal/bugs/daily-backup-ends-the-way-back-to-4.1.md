@@ -6,7 +6,7 @@
 
 **Cause.** It replaced `contents`, which is the only file of a restore that a later backup changes.
 
-**Fix.** A `contents` in an earlier format stays, and the new one is written beside it under the old one's checksum (`ContentsFile`). Readers follow that chain. If the earlier release writes into the folder again, the chain ends at its file, which is then the newest.
+**Fix.** A `contents` in an earlier format stays, and the new one is written beside it under the old one's checksum (`ContentsFile`). Readers follow that chain. The earlier release [can no longer write there](earlier-release-replaces-a-later-backup.md).
 A backup now has format 8, so the same holds for 5.0.0, which would restore a newer one without its commits and with other offsets.
 
 | option that lost | why |

@@ -1,10 +1,7 @@
 package skytile.archive;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -24,8 +21,6 @@ import skytile.world.FolderDisk;
  * folder holds the old backup, whole.
  */
 public final class BackupWriter {
-  private static final String LOCK = "lock";
-
   private final SurveySnapshot from;
   private final Path folder;
   private final Function<Path, Disk> disks;
@@ -53,11 +48,7 @@ public final class BackupWriter {
     BackupWriter writer = new BackupWriter(from, folder, disks);
     // A folder that is refused does not even get the lock's file.
     var _ = writer.requireFit();
-    try (FileChannel file =
-            FileChannel.open(
-                folder.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        FileLock lock = file.tryLock()) {
-      BadInput.require(lock != null, "another backup is being written into " + folder);
+    try (var _ = new BackupLock(folder)) {
       writer.write(writer.requireFit());
       addition.run();
       from.contents().supersede(writer.top);
@@ -107,7 +98,7 @@ public final class BackupWriter {
   }
 
   private static boolean isBare(Disk disk) {
-    return Set.of(LOCK, CopyGoal.FILE + ".draft").containsAll(disk.list());
+    return Set.of(BackupLock.NAME, CopyGoal.FILE + ".draft").containsAll(disk.list());
   }
 
   /** Gives what the folder holds, and changes nothing. */

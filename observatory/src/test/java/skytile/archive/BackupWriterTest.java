@@ -1,5 +1,7 @@
 package skytile.archive;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -10,6 +12,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -204,6 +207,23 @@ class BackupWriterTest {
 
     disk.write(BackupContents.FILE, Envelope.encode(survey(1, 4).contents(), format));
     assertThat(restored(folder)).isEqualTo(restored(survey(1, 4)));
+  }
+
+  @Test
+  void anEarlierReleaseCannotLockAFolderThatHasBeenAddedTo() throws IOException {
+    Path folder = root.resolve("backup");
+    Path lock = folder.resolve("lock");
+    write(survey(1, 3), folder);
+    PathUtils.delete(lock);
+    Files.createFile(lock);
+
+    assertThatThrownBy(() -> write(survey(2, 4), folder)).isInstanceOf(BadInput.class);
+    assertThat(lock).isRegularFile();
+    write(survey(1, 4), folder);
+
+    assertThatThrownBy(() -> FileChannel.open(lock, CREATE, WRITE).close())
+        .isInstanceOf(IOException.class);
+    assertThat(lock).as("a copy may leave an empty folder out").isNotEmptyDirectory();
   }
 
   private SurveySnapshot forked(SurveySnapshot survey, long... ids) {

@@ -10,7 +10,7 @@ import skytile.world.Disk;
  * One of a folder's files of {@link BackupContents}. The only way back from an upgrade is the
  * backup that the earlier release took, and a backup changes no other file that a restore needs. So
  * a file in an earlier format is never replaced: the newer one lies beside it, and is named for its
- * checksum. If that release writes into the folder again, its own file is thus the newest.
+ * checksum. Should that release ever write into the folder again, its own file is thus the newest.
  */
 record ContentsFile(String name, byte[] bytes) {
   static Optional<ContentsFile> newestIn(Disk folder) {
