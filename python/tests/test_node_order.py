@@ -1,11 +1,12 @@
 """All readers have one list, and lose its first node."""
 
+import json
 import threading
 from collections import Counter
 
 import pytest
 
-from skytile.errors import Unavailable
+from skytile.errors import Refused, Unavailable, of_answer
 from skytile.node_order import first_fit
 from skytile.nodes import Nodes, Streamed
 
@@ -65,3 +66,11 @@ def test_among_equals_only_the_first_is_asked(monkeypatch):
     asked = []
     assert first_fit("abcd", lambda url: not asked.append(url)) == "a"
     assert asked == ["a"]
+
+
+@pytest.mark.parametrize(
+    ("digest", "kind"), [(f"6-{'a' * 32}.{'b' * 16}", Unavailable), ("6-a", Refused)]
+)
+def test_a_mirror_that_is_too_old_for_a_sound_digest_is_passed_over(digest, kind):
+    said = {"error": f"digest '{digest}' is not one that a Progress record gave"}
+    assert type(of_answer(400, "application/json", json.dumps(said).encode())) is kind

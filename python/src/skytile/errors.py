@@ -1,4 +1,5 @@
 import json
+import re
 
 
 class SkytileError(Exception):
@@ -33,6 +34,10 @@ _PROXY_REMEDIES = {
 }
 
 
+# A mirror of release 5.0 refuses a sound digest that names catalogues, and others take it.
+_TOO_OLD_FOR_ITS_DIGEST = re.compile(r"digest '\d+-[0-9a-f]{32}\.[0-9a-f]{16}' is not one ")
+
+
 def _may_pass(status: int) -> bool:
     return status >= 500 or status in (408, 429)
 
@@ -44,6 +49,6 @@ def of_answer(status: int, content_type: str | None, body: bytes) -> SkytileErro
         message = f"a proxy or another server answered {status}, not skytile{remedy}"
         return Unavailable(message) if _may_pass(status) else Refused(message)
     message = json.loads(body).get("error")
-    if _may_pass(status):
+    if _may_pass(status) or _TOO_OLD_FOR_ITS_DIGEST.match(str(message)):
         return Unavailable(message)
     return {404: NotFound, 409: OtherHistory}.get(status, Refused)(message)

@@ -93,7 +93,7 @@ record StreamConnector(
       if (response.statusCode() != 200) {
         Reply reply =
             new Reply(node, response.statusCode(), response.headers(), body.readAllBytes());
-        if (reply.isFinal() && reply.status() != 429) {
+        if (reply.isFinal() && reply.status() != 429 && !isTooOldForItsDigest(reply)) {
           throw new BadInput(reply.message());
         }
         if (reply.headers().firstValue("Skytile-Behind").isPresent()) {
@@ -107,6 +107,12 @@ record StreamConnector(
       body.close();
       throw failure;
     }
+  }
+
+  /** A mirror of release 5.0 refuses a sound digest that names catalogues, and others take it. */
+  private static boolean isTooOldForItsDigest(Reply reply) {
+    return reply.status() == 400
+        && reply.message().matches("digest '\\d+-\\p{XDigit}{32}\\.\\p{XDigit}{16}' is not one .*");
   }
 
   /** How long the node takes to answer the least request. Its connection is kept for the next. */

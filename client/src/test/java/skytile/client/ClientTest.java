@@ -147,6 +147,16 @@ class ClientTest {
         .containsOnlyOnce(List.of("after=" + (FIRST + 1) + "&checkpoints=true&until=7&where=a"));
   }
 
+  @Test
+  void aStreamPassesAMirrorThatIsTooOldForItsDigestButNotAWrongDigest() throws Exception {
+    String refusal = "{\"error\": \"digest '%s' is not one that a Progress record gave\"}";
+    clusterByArrival(
+        json(400, refusal.formatted("6-" + "a".repeat(32) + "." + "b".repeat(16))),
+        json(400, refusal.formatted("6-a")));
+    assertThatThrownBy(() -> client.alerts(ofExposureSeven(PATIENCE)).nextAlerts())
+        .hasMessageContaining("'6-a'");
+  }
+
   /** As behind a proxy that ends its own answer properly when the node's is cut. */
   @Test
   void aStreamWithAnEndLosesAndRepeatsNothingWhereverItsBytesStop() throws Exception {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import skytile.catalog.CatalogLabel;
 import skytile.catalog.CatalogShelf;
 import skytile.catalog.TestCatalogs;
+import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 
 class CatalogPinTest {
@@ -28,5 +29,16 @@ class CatalogPinTest {
 
     assertThatThrownBy(() -> CatalogPin.ending(replaced, digest, isUpgraded::get))
         .hasMessageContaining("another table");
+  }
+
+  @Test
+  @KnownBug(value = "old-mirror-refuses-a-pinned-digest", fails = "the form that 5.0.0 takes")
+  void aMirrorOfReleaseFiveTakesAPinnedDigest() {
+    CatalogShelf shelf = new CatalogShelf(new SimulatedDisk(1), 0);
+    List<CatalogLabel> read = List.of(TestCatalogs.add(shelf, "g", "ra,dec\n1,2\n"));
+
+    assertThat("7-" + "0".repeat(32) + CatalogPin.ending(read, Optional.empty(), () -> true).get())
+        .as("the form that 5.0.0 takes")
+        .matches("[0-9]{1,11}-\\p{XDigit}{32}");
   }
 }
