@@ -38,9 +38,8 @@ A backup is refused in doubt, since that loses nothing. A restored node hands on
 | --- | --- |
 | Compare only what stands | Every daily backup after a removal would be refused |
 | Give each declaration its timeline | Those that 5.0.0 stored have none, so content would be needed as well |
-| Note in each timeline how many declarations it kept | The same, and it changes the log |
 
-None of these was built.
+Neither was built. We also passed over noting in each timeline how many declarations it kept, since that changes the log. It came later, when [the doubt refused a sound backup](bugs/sound-backup-refused-after-topics-are-remade.md).
 
 **What stays.** A fork is missed if the later survey has forgotten the first changes after it, and every number that both still have holds an equal change.
 

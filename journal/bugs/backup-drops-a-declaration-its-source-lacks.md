@@ -8,6 +8,6 @@
 
 **Fix.** All three ask `Divergence`, which compares by content. [The design](../numbers-after-a-fork.md) has its rules. A declaration that was repeated under another number now counts as kept, where 5.0.0 might refuse.
 
-**Cost.** If a survey has forked since the last backup, and has made so many declarations that it has forgotten the folder's last one, the backup may be refused though nothing was lost.
+**Cost.** If a survey has forked under 5.0.0 since the last backup, and has made so many declarations that it has forgotten the folder's last one, the backup may be refused though nothing was lost.
 
 **Tests.** `DivergenceTest`, and `BackupWriterTest.aDeclarationWhoseNumberAForkHasUsedAgainIsNotOverwritten`.

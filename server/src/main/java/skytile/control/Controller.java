@@ -38,8 +38,8 @@ import skytile.save.ledger.LedgerStateMachine;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.Payload;
 import skytile.save.ledger.PlannedFork;
+import skytile.save.ledger.SurveyDeclarations;
 import skytile.save.ledger.TimelineService;
-import skytile.save.ledger.Timelines;
 import skytile.save.ledger.Watermarks;
 import skytile.save.log.ReplicatedLog;
 import skytile.wire.Wire;
@@ -64,11 +64,14 @@ public final class Controller {
           loaded.isEmpty()
               ? entry.base().map(it -> it.last().id()).orElse(0L)
               : loaded.getLast().id();
-      Timelines before = entry.restored().orElse(Outlook.EARLIER).timelines();
+      Outlook before = entry.restored().orElse(Outlook.EARLIER);
       return entry.map().has(FeatureLevel.TIMELINES)
           ? entry.with(
               Forks.founding(entry.restored(), fork, last, id, millis, reboots)
-                  .begunUnder(entry.map(), before))
+                  .begunUnder(
+                      entry.map(),
+                      before.timelines(),
+                      new SurveyDeclarations(before.declarations())))
           : entry;
     }
   }

@@ -45,7 +45,11 @@ public final class Divergence {
     }
     partedAt = parted;
     boolean isOneTimeline = own.timelines().current().id() == other.timelines().current().id();
-    sharedThrough = isOneTimeline && parted > theirs.last() ? theirs.last() : shared;
+    long kept = other.timelines().declarationsKeptOf(own.timelines().current().id());
+    sharedThrough =
+        isOneTimeline && parted > theirs.last()
+            ? theirs.last()
+            : Math.max(shared, kept < parted ? kept : 0);
   }
 
   /** The waiting riders that neither wait there, nor are among these that its exposures carry. */

@@ -59,10 +59,13 @@ public record Forks(Timelines timelines, Breaks noted) {
         begin.breaks());
   }
 
-  /** From the level of corrections on, a timeline that begins draws its Kafka offsets. */
-  public Forks begunUnder(ClusterMap map, Timelines before) {
+  /**
+   * From the level of corrections on, a timeline that begins draws its Kafka offsets, and notes
+   * which declarations it has kept.
+   */
+  public Forks begunUnder(ClusterMap map, Timelines before, SurveyDeclarations kept) {
     return map.has(FeatureLevel.CORRECTIONS)
-        ? new Forks(timelines.drawingSince(before), noted)
+        ? new Forks(timelines.drawingSince(before, kept.last()), noted)
         : this;
   }
 

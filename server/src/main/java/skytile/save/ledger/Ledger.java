@@ -494,7 +494,7 @@ public final class Ledger {
               forks
                   .map(it -> it.after(begin, lastSaved()))
                   .orElseGet(() -> Forks.upgraded(begin, losses.known(), lastSaved()))
-                  .begunUnder(map.orElseThrow(), timelines()));
+                  .begunUnder(map.orElseThrow(), timelines(), declarations));
       SurveyTimeline now = timelines().current();
       if (has(FeatureLevel.CORRECTIONS)
           && now.id() != before

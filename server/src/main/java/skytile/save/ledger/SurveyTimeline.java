@@ -1,6 +1,7 @@
 package skytile.save.ledger;
 
 import java.util.HexFormat;
+import java.util.Optional;
 
 /**
  * A stretch of a survey's life in which it loses nothing. Its history only grows, so within one
@@ -11,9 +12,16 @@ import java.util.HexFormat;
  * @param forkedMillis when it began, by the leader's clock. It rises from each timeline to the next
  * @param drawsOffsets whether its Kafka offsets are drawn from its id. Those of release 5.0 follow
  *     from that time alone
+ * @param lastDeclaration the number of the last that it has from the timeline before it. Release
+ *     5.0 did not note that
  */
 public record SurveyTimeline(
-    long id, Cause cause, long forkedAfter, long forkedMillis, boolean drawsOffsets) {
+    long id,
+    Cause cause,
+    long forkedAfter,
+    long forkedMillis,
+    boolean drawsOffsets,
+    Optional<Long> lastDeclaration) {
   /** Why a timeline began. */
   public enum Cause {
     /** The survey did. */
@@ -38,8 +46,14 @@ public record SurveyTimeline(
     this(id, cause, forkedAfter, forkedMillis, false);
   }
 
-  SurveyTimeline drawing(boolean offsets) {
-    return new SurveyTimeline(id, cause, forkedAfter, forkedMillis, offsets);
+  public SurveyTimeline(
+      long id, Cause cause, long forkedAfter, long forkedMillis, boolean drawsOffsets) {
+    this(id, cause, forkedAfter, forkedMillis, drawsOffsets, Optional.empty());
+  }
+
+  /** With what a timeline has from release 5.1 on. */
+  SurveyTimeline with(boolean offsets, Optional<Long> declaration) {
+    return new SurveyTimeline(id, cause, forkedAfter, forkedMillis, offsets, declaration);
   }
 
   /** As users see an id. */

@@ -3,7 +3,7 @@ package skytile.save.ledger;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,26 +57,39 @@ public record Timelines(List<SurveyTimeline> all, boolean awaitsReopen) {
    * them. Release 5.0 passes timelines on without their rule.
    */
   public Timelines ruledAsIn(Timelines earlier) {
-    return ruled(earlier, SurveyTimeline::drawsOffsets);
+    return ruled(earlier, it -> it);
   }
 
-  /** Those that have begun since an earlier copy draw their offsets. */
-  Timelines drawingSince(Timelines earlier) {
-    return ruled(earlier, _ -> true);
+  /** Those that have begun since an earlier copy draw their offsets, and have kept this much. */
+  Timelines drawingSince(Timelines earlier, long lastDeclaration) {
+    return ruled(earlier, it -> it.with(true, Optional.of(lastDeclaration)));
   }
 
-  private Timelines ruled(Timelines earlier, Predicate<SurveyTimeline> drawsIfNew) {
-    Map<Long, Boolean> rules =
+  private Timelines ruled(Timelines earlier, UnaryOperator<SurveyTimeline> ifNew) {
+    Map<Long, SurveyTimeline> known =
         earlier.all.stream()
             .filter(it -> it.cause() != Cause.UNHEARD)
-            .collect(
-                Collectors.toMap(
-                    SurveyTimeline::id, SurveyTimeline::drawsOffsets, (first, _) -> first));
+            .collect(Collectors.toMap(SurveyTimeline::id, it -> it, (first, _) -> first));
     return new Timelines(
         all.stream()
-            .map(it -> it.drawing(rules.getOrDefault(it.id(), drawsIfNew.test(it))))
+            .map(
+                it -> {
+                  SurveyTimeline rule = known.getOrDefault(it.id(), ifNew.apply(it));
+                  return it.with(rule.drawsOffsets(), rule.lastDeclaration());
+                })
             .toList(),
         awaitsReopen);
+  }
+
+  /** Through which number every fork since this timeline is known to have kept its declarations. */
+  long declarationsKeptOf(long id) {
+    return has(id)
+        ? all.stream()
+            .skip(placeOf(id) + 1L)
+            .mapToLong(it -> it.lastDeclaration().orElse(0L))
+            .min()
+            .orElse(0)
+        : 0;
   }
 
   public Timelines reopened() {

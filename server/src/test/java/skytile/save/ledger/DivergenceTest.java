@@ -11,7 +11,6 @@ import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Rider;
-import skytile.world.KnownBug;
 
 class DivergenceTest {
   private static final List<String> NAMES = List.of("a", "b", "c", "d");
@@ -38,18 +37,31 @@ class DivergenceTest {
   }
 
   @Test
-  @KnownBug(value = "sound-backup-refused-after-topics-are-remade", fails = "what it lacks")
   void norOfAPastThatAForkKeptAndItHasSinceForgotten() {
     SurveyDeclarations early = plus(SurveyDeclarations.NONE, "a", Optional.of(LONG));
     SurveyDeclarations late = early;
     for (int renewal = 0; renewal < 10; renewal++) {
       late = plus(late, "a", Optional.of(renewal + LONG));
     }
-    Timelines restored = Timelines.founded(1, 0).forked(2, SurveyTimeline.Cause.RESTORE, 0, 1);
+    Timelines first = Timelines.founded(1, 0);
+    Timelines restored = forked(first, 2, early.last());
 
-    assertThat(new Divergence(in(1, early), in(restored, late)).declarations().size())
-        .as("what it lacks")
-        .isZero();
+    assertThat(new Divergence(in(first, early), in(restored, late)).declarations()).isEmpty();
+    assertThat(new Divergence(in(first, early), in(forked(restored, 3, 4), late)).declarations())
+        .isEmpty();
+    for (Timelines mayHaveLostIt :
+        List.of(
+            forked(first, 2, 0),
+            forked(restored, 3, 0),
+            forked(Timelines.founded(9, 0), 2, early.last()),
+            first.forked(2, SurveyTimeline.Cause.RESTORE, 0, 1))) {
+      assertThat(new Divergence(in(first, early), in(mayHaveLostIt, late)).declarations().size())
+          .isOne();
+    }
+  }
+
+  private static Timelines forked(Timelines from, long id, long lastDeclaration) {
+    return from.forked(id, SurveyTimeline.Cause.RESTORE, 0, 1).drawingSince(from, lastDeclaration);
   }
 
   @Test
@@ -66,6 +78,12 @@ class DivergenceTest {
             .as("round %s", round)
             .anyMatch(it -> it.name().equals("only"));
       }
+      Timelines noted = forked(Timelines.founded(1, 0), 2, common.last());
+      assertThat(new Divergence(in(1, lost), in(noted, other)).declarations())
+          .as("round %s", round)
+          .containsAll(
+              new Divergence(in(1, lost), in(2, other))
+                  .declarations().stream().filter(it -> it.name().equals("only")).toList());
       SurveyDeclarations repeated = plus(other, "only", Optional.of("here"));
       assertThat(new Divergence(in(1, lost), in(2, repeated)).declarations())
           .noneMatch(it -> it.name().equals("only"));

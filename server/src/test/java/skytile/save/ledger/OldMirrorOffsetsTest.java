@@ -15,7 +15,7 @@ class OldMirrorOffsetsTest {
   void aMirrorThatHeardOfAForkUnderReleaseFiveHasTheSurveysOffsetsOnceItIsUpgraded() {
     Timelines founded = Timelines.founded(1, 1_800_000_000_000L);
     Timelines heard = founded.forked(2, Cause.RESTORE, 1, 1_800_000_060_000L);
-    Timelines survey = heard.drawingSince(founded);
+    Timelines survey = heard.drawingSince(founded, 0);
 
     assertThat(LedgerHistory.ancestryOf(survey.ruledAsIn(heard)).firstOffsets())
         .as("the mirror's first offsets")
