@@ -8,4 +8,4 @@
 
 **Cost.** Chips keep the misreadings of 5.0 until the last node is upgraded. Watchers convert for themselves, so those that share an exposure should be upgraded together. Each resends as its own log says.
 
-**Test.** `ChipReadingsTest`. The rise of the level in mid-exposure has no test of its own.
+**Test.** `ChipReadingsTest`. [Whole uploads](own-flux-flips-in-a-rolling-upgrade.md) were mended later. The rise of the level in mid-exposure has no test of its own.

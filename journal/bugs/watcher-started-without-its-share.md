@@ -7,7 +7,7 @@
 **Fix.** `KnownShares` keeps the inbox's links and mounts in a file beside the spare log, or else beside the log. One that a later run does not find counts as unreadable, so the watcher sends what it sees and lets no deadline pass. Each is judged by what the look itself saw, since a share may return just after it.
 
 **Cost.** A restart no longer says that an unmount is meant. Deleting the link or the empty folder does, or deleting that file while the watcher is stopped. A watcher that is run once under systemd's bind mounts and then by hand, with the same state folder, holds deadlines until then too.
-A watcher that has never seen the share, or has lost its state folder, still cannot know of it.
+A watcher that has never seen the share still cannot know of it. For one without a state folder, [the cluster remembers](share-record-lies-on-the-share.md).
 
 On real processes with a bind mount, the watcher lost two of four chips before the fix. After it, it said what was away, and saved all four once that was back.
 

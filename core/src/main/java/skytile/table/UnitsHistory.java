@@ -21,7 +21,13 @@ public record UnitsHistory(String stated, List<String> earlier) {
 
   /** The mapping for a new exposure. */
   public Mapping applyTo(Mapping mapping) {
-    return mapping.with(SurveyUnits.parse(stated));
+    return applyTo(mapping, false);
+  }
+
+  /** The same, or else the one of a node of release 5.0. */
+  public Mapping applyTo(Mapping mapping, boolean asInRelease50) {
+    SurveyUnits units = SurveyUnits.parse(stated);
+    return mapping.with(asInRelease50 ? units.asInRelease50() : units);
   }
 
   /** All that a saved exposure may have been read under, the latest first. */

@@ -60,6 +60,7 @@ final class Attendance implements AutoCloseable {
   private final Thread thread = Thread.ofVirtual().name("attendance").unstarted(this::keepTelling);
   private volatile Optional<Client> client = Optional.empty();
   private volatile Word word = new Word(0, Optional.empty());
+  private volatile long mounts;
   private volatile Optional<Long> coming = Optional.empty();
   private volatile Optional<Heard> heard = Optional.empty();
 
@@ -149,6 +150,19 @@ final class Attendance implements AutoCloseable {
     }
   }
 
+  /**
+   * Notes how many mounts lie on the way to the folder, and returns whether that has changed. The
+   * answers so far were then of another folder, and are void.
+   */
+  boolean noteMounts(long now) {
+    if (now == mounts) {
+      return false;
+    }
+    answer(List.of(), 0);
+    mounts = now;
+    return true;
+  }
+
   /** Throws if the token is refused, which must be read again before the leader hears any more. */
   void requireLetIn() {
     Optional<Reply> last = client.flatMap(this::replyTo);
@@ -197,9 +211,12 @@ final class Attendance implements AutoCloseable {
   }
 
   private void tell(Client to) throws InterruptedException {
+    long mountsBefore = mounts;
     Word now = word;
     String target =
         targetFor(now.offer)
+            + "&mounts="
+            + mountsBefore
             + now.exposureId.map(id -> "&exposureId=" + id).orElse("")
             + (now.withheld == 0 ? "" : "&withheld=" + now.withheld)
             + (now.answers.isEmpty()

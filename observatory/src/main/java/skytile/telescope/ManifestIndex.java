@@ -187,6 +187,11 @@ final class ManifestIndex {
     return Optional.ofNullable(nodes.get(path)).flatMap(it -> it.place);
   }
 
+  /** How many lay on the way to the watched folder at the last look. */
+  long mounts() {
+    return placeOf(folder).map(Mounts.Place::mounts).orElse(0L);
+  }
+
   private long mountsAbove(Path path) {
     return path.equals(folder)
         ? 0

@@ -148,6 +148,10 @@ final class WatchedExposures {
           hold(delivery, sender, look, to);
         } else {
           delivery.reportLeftOut(output);
+          // An earlier run may have ended while it waited for the receipt.
+          if (!to.receipts().has(id) && openOf(id).isEmpty() && !step.group().present.isEmpty()) {
+            sender.deliver(delivery, Withdrawing.NONE);
+          }
         }
         return false;
       }
@@ -340,6 +344,10 @@ final class WatchedExposures {
             && to.get().camera().equals(SurveyCamera.of(client)))) {
       closeChips();
     }
+  }
+
+  boolean hasOpenChips() {
+    return open.isPresent();
   }
 
   private Optional<OpenChips> openOf(long id) {

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import skytile.client.Client;
+import skytile.exposure.Band;
 import skytile.table.ExposureStamp;
 import skytile.telescope.FileHashes.Version;
 import skytile.world.BadInput;
@@ -141,6 +142,10 @@ public final class Watcher implements AutoCloseable {
       index.lookAtAll();
       lookedFor = calls;
       reviewedNanos = nanoTime.getAsLong() - RETRY.toNanos();
+    }
+    if (attendance.noteMounts(index.mounts())) {
+      calls = List.of();
+      lookedFor = calls;
     }
     report.isWaiting(index.byId.higherKey(lastSaved) != null);
     Optional<Long> answered = exposures.answered();
@@ -432,8 +437,11 @@ public final class Watcher implements AutoCloseable {
       if (!manifests.isEmpty()) {
         deliver(manifests, look);
       }
-    } catch (FileHashes.Mismatch | ManifestGroups.NoRows _) {
+    } catch (FileHashes.Mismatch _) {
       uncompared.put(id, look);
+    } catch (ManifestGroups.NoRows _) {
+      uncompared.put(id, look);
+      repeatLoneCoverage(id, manifests, look);
     } catch (BadInput e) {
       rethrowIfOfTheCluster(e);
       List<ExposureManifest> unsent =
@@ -447,6 +455,17 @@ public final class Watcher implements AutoCloseable {
       }
     }
     unlogged.remove(id);
+  }
+
+  /** An earlier run may have ended while it waited for the receipt. */
+  private void repeatLoneCoverage(long id, List<ExposureManifest> manifests, Object look)
+      throws IOException, InterruptedException {
+    if (!receipts().has(id) && coverage.waiting().isEmpty() && !exposures.hasOpenChips()) {
+      for (Client.SavedExposure saved : connection.get().exposures(id, id)) {
+        ExposureStamp stamp = new ExposureStamp(id, saved.mjd(), Band.parse(saved.band()));
+        coverage.offer(stamp, manifests, look, connection.get(), receipts());
+      }
+    }
   }
 
   /** Leaves out those that have changed since the last look. */

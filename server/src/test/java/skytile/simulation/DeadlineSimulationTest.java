@@ -40,6 +40,7 @@ class DeadlineSimulationTest {
 
   private Site site;
   private Machine client;
+  private long mounts = 1;
 
   static IntStream seeds() {
     return IntStream.rangeClosed(1, Integer.getInteger("simulation.deadlineSeeds", 30));
@@ -252,6 +253,23 @@ class DeadlineSimulationTest {
   }
 
   @Test
+  void butOnlyOnceTheShareOfThatFolderIsMountedAgain() {
+    start(1, 2, 1);
+    attend(List.of());
+    rest(1000);
+    replaceLeader(true);
+    ChipWorker others = sending(1);
+    rest(20_000);
+    mounts = 0;
+    List<Object> turns = new ArrayList<>();
+    answerUntil(new ChipOffer(8, 0), () -> turns.add(0) && turns.size() > 18);
+    assertThat(waiting()).contains("has lost the share");
+
+    mounts = 1;
+    answerUntil(new ChipOffer(8, 0), others::isSaved);
+  }
+
+  @Test
   void anExposureThatIsWholeWithoutAWatcherShowsThatItIsNotNeeded() {
     start(1, 2, 1);
     attend(List.of());
@@ -289,7 +307,7 @@ class DeadlineSimulationTest {
     ChipWorker own = new ChipWorker(site, client, 1, 1, Band.R, List.of());
     own.offer(new ChipOffer(7, 1));
     answerUntil(new ChipOffer(7, 1), own::isSaved);
-    tell(new Attend(new ChipOffer(7, 2), Optional.empty(), FOLDER, List.of(), 0, true));
+    tell(new Attend(new ChipOffer(7, 2), Optional.empty(), FOLDER, List.of(), 0, true, 1));
     rest(1000);
     replaceLeader(true);
     ChipWorker others = sending(2);
@@ -352,13 +370,14 @@ class DeadlineSimulationTest {
   }
 
   private List<RollCall> attend(List<Long> answers) {
-    return tell(new Attend(new ChipOffer(7, 0), Optional.empty(), FOLDER, answers, 0, false));
+    return tell(
+        new Attend(new ChipOffer(7, 0), Optional.empty(), FOLDER, answers, 0, false, mounts));
   }
 
   private void answerUntil(ChipOffer latest, BooleanSupplier isDone) {
     List<Long> answers = List.of();
     for (int turn = 0; turn < 20 && !isDone.getAsBoolean(); turn++) {
-      Attend word = new Attend(latest, Optional.empty(), FOLDER, answers, 0, false);
+      Attend word = new Attend(latest, Optional.empty(), FOLDER, answers, 0, false, mounts);
       answers = tell(word).stream().map(RollCall::number).toList();
       rest(250);
     }

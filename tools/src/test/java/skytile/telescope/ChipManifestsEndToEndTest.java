@@ -26,6 +26,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.alert.Recipe;
 import skytile.client.Client;
 import skytile.client.Client.SavedExposure;
@@ -490,6 +492,29 @@ class ChipManifestsEndToEndTest {
     Client.Status status = client.status();
     return status.lastSaved() >= id
         || status.json().path("waiting").path(0).path("seconds").asDouble() > seconds;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWatcherThatMissedItsReceiptGetsItAtItsNextStart(boolean hasOnlyCoverage) throws Exception {
+    succeeds("camera", "--chips=0-3", "--coverage=" + hasOnlyCoverage, "--dir", home);
+    if (hasOnlyCoverage) {
+      sealCoverage(1, "e1-coverage", 0, 1, 2, 3);
+      var _ = sendElsewhere(1, Optional.empty(), 0);
+    } else {
+      finish(1, 0);
+    }
+    watchUntil(
+        "its part waits",
+        () -> !client.status().json().path("waiting").path(0).path("coverage").asBoolean(true));
+    Outcome rest = sendElsewhere(1, Optional.empty(), 1, 2, 3).join();
+    String receipt = ((Outcome.Saved) rest).receipt().orElseThrow();
+    assertThat(inbox.resolve(".skytile-sent")).content().doesNotContain(receipt);
+
+    restartWatcher();
+    watchUntil(
+        "it has the receipt",
+        () -> Files.readString(inbox.resolve(".skytile-sent")).contains(receipt));
   }
 
   @Test

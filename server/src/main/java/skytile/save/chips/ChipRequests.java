@@ -46,6 +46,7 @@ public final class ChipRequests {
    * @param answers the roll calls after which it has looked, and found no more than it offers
    * @param withheld the chips of its largest group of another time or band than its offer
    * @param isStopped whether this is its last word, since it was told to end
+   * @param mounts how many lie on the way to its folder, or 0 before it has looked
    */
   public record Attend(
       ChipOffer latest,
@@ -53,7 +54,8 @@ public final class ChipRequests {
       String folder,
       List<Long> answers,
       long withheld,
-      boolean isStopped)
+      boolean isStopped,
+      long mounts)
       implements Request<RollCalls> {}
 
   /** An operator's word that no deadline is to wait for the watcher of this folder. */
@@ -74,7 +76,8 @@ public final class ChipRequests {
    *
    * @param stoppedWith the parts of its last offer, if it was stopped
    */
-  public record KeptWatcher(long watcher, String folder, Optional<List<Integer>> stoppedWith) {}
+  public record KeptWatcher(
+      long watcher, String folder, long mounts, Optional<List<Integer>> stoppedWith) {}
 
   /**
    * The deadlines whose time is up.
@@ -162,7 +165,7 @@ public final class ChipRequests {
   /** The leader does not have them, or no longer. They may or may not be saved. */
   public record SendAgain(String reason) implements ChipOutcome {}
 
-  /** While a member may be of release 5.0, all read chips as that does, so no exposure is mixed. */
+  /** While a member may be of release 5.0, all read uploads as that does, so that no two differ. */
   public static boolean areReadAsInRelease50(Optional<ClusterMap> map) {
     return map.filter(it -> !it.has(FeatureLevel.CORRECTIONS)).isPresent();
   }

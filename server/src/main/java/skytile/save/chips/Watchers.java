@@ -25,7 +25,7 @@ import skytile.world.Scheduler;
  * cannot be told from one that is cut off, so time alone gives none up. That takes one of these:
  *
  * <ul>
- *   <li>Another run watches its folder.
+ *   <li>Another run watches its folder, and not just the place where that was mounted.
  *   <li>While it is away, an exposure is saved that lacks no chip and has none from it.
  *   <li>It said that it was stopped, and its chips come from elsewhere, or it had none.
  *   <li>An operator skips it.
@@ -37,13 +37,18 @@ final class Watchers {
   private static final int MAX_WATCHERS = 1024;
 
   /** One that has yet to answer a roll call, and for how long it has been silent. */
-  record Awaited(String folder, Duration silence) {
+  record Awaited(String folder, Duration silence, boolean isUnmounted) {
     String describe() {
-      return silence.compareTo(Timeouts.SILENT) < 0
-          ? "the watcher of %s has not said that it has no more".formatted(folder)
-          : ("the watcher of %1$s has been away for %2$s s. Start it again, or if its chips will"
-                  + " not come, run \"skytile skip --watcher '%1$s'\"")
-              .formatted(folder, silence.toSeconds());
+      if (silence.compareTo(Timeouts.SILENT) < 0) {
+        return "the watcher of %s has not said that it has no more".formatted(folder);
+      }
+      String trouble =
+          isUnmounted
+              ? "has lost the share that its folder was on. Mount that"
+              : "has been away for %s s. Start it".formatted(silence.toSeconds());
+      return ("the watcher of %1$s %2$s again, or if its chips will not come, run \"skytile skip"
+              + " --watcher '%1$s'\"")
+          .formatted(folder, trouble);
     }
   }
 
@@ -55,6 +60,7 @@ final class Watchers {
     Optional<Long> exposureId = Optional.empty();
     List<Long> answers = List.of();
     long withheld;
+    long mounts;
 
     /** Of its last offer, as in {@link Gathering#lacks}. */
     List<Integer> parts = List.of();
@@ -71,6 +77,10 @@ final class Watchers {
 
     boolean isSilent() {
       return loop.hasPassed(Timeouts.SILENT, spokeNanos);
+    }
+
+    boolean hasLeft() {
+      return isStopped || isSilent();
     }
 
     /** Whether it was stopped, and an exposure that lacks these parts shows that none is its. */
@@ -96,6 +106,7 @@ final class Watchers {
     own.awayAfter = Optional.empty();
     own.isGivenUp = false;
     own.isStopped |= word.isStopped();
+    own.mounts = Math.max(own.mounts, word.mounts());
     if (word.latest().number() >= own.offer) {
       own.offer = word.latest().number();
       own.exposureId = word.exposureId();
@@ -106,6 +117,7 @@ final class Watchers {
     Predicate<Known> isReplaced =
         it ->
             it.folder.equals(own.folder)
+                && it.mounts <= own.mounts
                 && (it.isAway() || (own.metNanos - it.spokeNanos > 0 && it.isSilent()));
     if (own.parts.isEmpty()) {
       known.values().stream().filter(isReplaced).forEach(it -> own.parts = it.parts);
@@ -150,9 +162,9 @@ final class Watchers {
         "no watcher of %s is known; those that count are %s"
             .formatted(folder, counted().map(it -> it.getValue().folder).distinct().toList()));
     BadInput.require(
-        named.stream().allMatch(it -> it.isStopped || it.isSilent()),
+        named.stream().anyMatch(Known::hasLeft),
         "the watcher of %s is running; see its last message, or stop it first".formatted(folder));
-    named.forEach(it -> it.isGivenUp = true);
+    named.stream().filter(Known::hasLeft).forEach(it -> it.isGivenUp = true);
   }
 
   void forgetAll() {
@@ -168,6 +180,7 @@ final class Watchers {
       }
       Known own = of(each.watcher());
       own.folder = each.folder();
+      own.mounts = Math.max(own.mounts, each.mounts());
       each.stoppedWith().ifPresent(parts -> own.parts = parts);
       own.isStopped |= each.stoppedWith().isPresent();
     }
@@ -182,6 +195,7 @@ final class Watchers {
                 new KeptWatcher(
                     it.getKey(),
                     it.getValue().folder,
+                    it.getValue().mounts,
                     Optional.of(it.getValue().parts).filter(_ -> it.getValue().isStopped)))
         .sorted(Comparator.comparingLong(KeptWatcher::watcher))
         .toList();
@@ -207,6 +221,11 @@ final class Watchers {
     return known.computeIfAbsent(watcher, _ -> new Known());
   }
 
+  private boolean isUnmounted(Known one) {
+    return known.values().stream()
+        .anyMatch(it -> it.folder.equals(one.folder) && it.mounts < one.mounts && !it.hasLeft());
+  }
+
   boolean knows(long watcher) {
     return known.containsKey(watcher);
   }
@@ -230,7 +249,10 @@ final class Watchers {
                     || (it.getValue().exposureId.equals(Optional.of(call.exposureId()))
                         && !hasCome.test(new ChipOffer(it.getKey(), it.getValue().offer))))
         .map(Map.Entry::getValue)
-        .map(it -> new Awaited(it.folder, Duration.ofNanos(loop.nanoTime() - it.spokeNanos)))
+        .map(
+            it ->
+                new Awaited(
+                    it.folder, Duration.ofNanos(loop.nanoTime() - it.spokeNanos), isUnmounted(it)))
         .sorted(Comparator.comparing(Awaited::silence).reversed())
         .toList();
   }

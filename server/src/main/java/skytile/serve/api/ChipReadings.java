@@ -59,8 +59,7 @@ final class ChipReadings {
   /** As a new exposure's. If that is refused, a resend's is the first that can be read. */
   ChipBody first(BooleanSupplier isResend) {
     try {
-      Mapping today = units.applyTo(bare);
-      add(asInRelease50 ? today.with(today.surveyUnits().asInRelease50()) : today);
+      add(units.applyTo(bare, asInRelease50));
     } catch (BadInput fault) {
       if (fault instanceof BadInput.TooLarge || !isResend.getAsBoolean()) {
         throw fault;

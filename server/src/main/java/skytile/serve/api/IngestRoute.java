@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.Timeouts;
@@ -69,8 +70,11 @@ final class IngestRoute {
   private final Saver saver;
   private final Finder finder;
   private final UploadContext context;
+  private final BooleanSupplier isBesideRelease50;
 
-  IngestRoute(Saver saver, Finder finder, UploadContext context) {
+  IngestRoute(
+      Saver saver, Finder finder, UploadContext context, BooleanSupplier isBesideRelease50) {
+    this.isBesideRelease50 = isBesideRelease50;
     this.saver = saver;
     this.finder = finder;
     this.context = context;
@@ -158,7 +162,10 @@ final class IngestRoute {
       CheckedExposure checked;
       Exposure exposure;
       try {
-        Mapping mapping = asBefore.orElse(UnitsRoutes.unitsIn(declared).applyTo(Mapping.NONE));
+        Mapping mapping =
+            asBefore.orElse(
+                UnitsRoutes.unitsIn(declared)
+                    .applyTo(Mapping.NONE, isBesideRelease50.getAsBoolean()));
         checked = check(parameters, tables, mapping.with(columns));
         body.hold(tables.heapBytes() + savingBytes(checked.exposure()));
         exposure = toSave(parameters, checked);

@@ -28,7 +28,12 @@ public final class PublicApi {
                 .save(exposure, previous, jump, terms)
                 .thenApply(answer -> noting(answer, ledger, exposure.id(), previous));
     return List.of(
-        new IngestRoute(saver, id -> ledger.exposures(id, 0, 1), context).route(),
+        new IngestRoute(
+                saver,
+                id -> ledger.exposures(id, 0, 1),
+                context,
+                () -> ChipRequests.areReadAsInRelease50(ledger.map()))
+            .route(),
         new ChipRoute(ledger, context).route(),
         WatcherRoute.of(ledger),
         TimelineRoutes.cutReceipts(ledger),

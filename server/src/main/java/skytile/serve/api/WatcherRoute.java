@@ -26,7 +26,7 @@ final class WatcherRoute {
 
   static Route of(ClusterLedger ledger) {
     return Route.of("POST", "/v1/watchers", call -> attend(call, ledger))
-        .taking("offer", "exposureId", "folder", "answers", "withheld", "stopped")
+        .taking("offer", "exposureId", "folder", "answers", "withheld", "stopped", "mounts")
         .needing(Route.Access.INGEST);
   }
 
@@ -54,7 +54,8 @@ final class WatcherRoute {
             folderIn(query),
             query.text("answers").map(list -> numbers("answers", list)).orElse(List.of()),
             query.whole("withheld", 0, Integer.MAX_VALUE).orElse(0L),
-            query.flag("stopped").orElse(false));
+            query.flag("stopped").orElse(false),
+            query.whole("mounts", 0, Integer.MAX_VALUE).orElse(0L));
     requireTheirSay(ledger);
     RollCalls answer = Call.await(ledger.askLeader(word));
     List<?> gathering =

@@ -54,7 +54,8 @@ class CoverageUploadTest {
             },
             _ -> CompletableFuture.completedFuture(register),
             new UploadContext(
-                () -> 4096, () -> CompletableFuture.completedFuture(SurveyDeclarations.NONE)));
+                () -> 4096, () -> CompletableFuture.completedFuture(SurveyDeclarations.NONE)),
+            () -> false);
     server = new ProbeServer(folder, HttpLimits.DEFAULT, ingest.route());
   }
 

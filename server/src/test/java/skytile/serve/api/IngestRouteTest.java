@@ -49,6 +49,7 @@ class IngestRouteTest {
   private volatile Terms terms = Terms.NONE;
   private volatile List<Column> counting = List.of();
   private volatile int memoryMib = 4096;
+  private volatile boolean isBesideRelease50;
   private ProbeServer server;
 
   @BeforeEach
@@ -64,7 +65,8 @@ class IngestRouteTest {
             },
             _ -> CompletableFuture.completedFuture(List.of()),
             new UploadContext(
-                () -> memoryMib, () -> CompletableFuture.completedFuture(SurveyDeclarations.NONE)));
+                () -> memoryMib, () -> CompletableFuture.completedFuture(SurveyDeclarations.NONE)),
+            () -> isBesideRelease50);
     server = new ProbeServer(folder, HttpLimits.DEFAULT, ingest.route());
   }
 
@@ -93,6 +95,20 @@ class IngestRouteTest {
     assertRefused(
         put(GOOD, bytes(HEADER + ROW + "oops,1,1,1\n"), CSV), 400, "row 2 (line 3), column ra");
     assertThat(saves).isEmpty();
+  }
+
+  @Test
+  void besideRelease50ANewUploadIsReadAsThatReadsIt() throws IOException {
+    counting = List.of(new Column("tFlux", Column.Type.FLOAT, false));
+    String table = "ra,dec,flux[nJy],fluxErr,tFlux%s\n10,20,300,4,%s\n";
+    for (boolean isBeside : List.of(true, false)) {
+      isBesideRelease50 = isBeside;
+      put(GOOD, bytes(table.formatted("", isBeside ? 7 : 7000)), CSV);
+      Exposure expected = saves.getLast().exposure();
+      assertThat(put(GOOD, bytes(table.formatted("[uJy]", 7)), CSV).status()).isEqualTo(201);
+      assertThat(RandomColumns.valuesOf(saves.getLast().exposure().extras(), 0))
+          .isEqualTo(RandomColumns.valuesOf(expected.extras(), 0));
+    }
   }
 
   @Test

@@ -67,7 +67,8 @@ class MalformedRequestTest {
                 (_, _, _, _) -> CompletableFuture.completedFuture(Admissions.SAVED),
                 _ -> CompletableFuture.completedFuture(List.of()),
                 new UploadContext(
-                    () -> 4096, () -> CompletableFuture.completedFuture(SurveyDeclarations.NONE)))
+                    () -> 4096, () -> CompletableFuture.completedFuture(SurveyDeclarations.NONE)),
+                () -> false)
             .route();
     int places = 2 * CLIENTS;
     HttpLimits limits = new HttpLimits(1000, places, places, 1 << 20, SHORT, SHORT, SHORT);
