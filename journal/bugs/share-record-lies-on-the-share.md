@@ -4,11 +4,12 @@
 
 **Cause.** [Its record of the share](watcher-started-without-its-share.md) lay beside its log, and so on the share.
 
-**Fix.** A watcher tells the leader how many mounts lie on the way to its folder. A run speaks for an earlier one only once it has as many, so the earlier one holds the deadline, and `status` says why. Answers that were given before the count changed are void.
+**Fix.** A watcher tells the leader the kind of its folder's file system, and its path within that. A run speaks for an earlier one only if those agree, so the earlier one holds the deadline, and `status` says why. Answers that were given before they changed are void.
+My first version counted the mounts on the way. `share-bound-into-a-container-is-not-missed`, of the same test, showed that a container's empty mount point is a mount too.
 Refusing to start without a state folder would have stopped every service without a home whose inbox is on a disk of its own.
 
-**Cost.** A folder that is moved off its share under the same path needs one `skip --watcher`, unless an exposure is whole first. A share *within* the inbox is still forgotten if `--sent-log` lies on that very share.
+**Cost.** Another folder under the same path may need one `skip --watcher`, unless an exposure is whole first. A share *within* the inbox is still forgotten if `--sent-log` lies on that very share, or if its empty mount point is bound in its place.
 
-**Test.** `DeadlineSimulationTest.butOnlyOnceTheShareOfThatFolderIsMountedAgain`.
+**Test.** `DeadlineSimulationTest.butOnlyOnceTheShareOfThatFolderIsMountedAgain`, and `FolderOriginTest`.
 
 **Beside it,** `watcher-exits-while-its-share-is-away`: with its inbox inside the share, the watcher could not start at all, and counted as dead after 15 s. [No time gives it up any more](cut-off-watcher-counts-as-dead.md).

@@ -60,7 +60,7 @@ final class Attendance implements AutoCloseable {
   private final Thread thread = Thread.ofVirtual().name("attendance").unstarted(this::keepTelling);
   private volatile Optional<Client> client = Optional.empty();
   private volatile Word word = new Word(0, Optional.empty());
-  private volatile long mounts;
+  private volatile String origin = "";
   private volatile Optional<Long> coming = Optional.empty();
   private volatile Optional<Heard> heard = Optional.empty();
 
@@ -151,15 +151,15 @@ final class Attendance implements AutoCloseable {
   }
 
   /**
-   * Notes how many mounts lie on the way to the folder, and returns whether that has changed. The
-   * answers so far were then of another folder, and are void.
+   * Notes the folder's {@link FolderOrigin}, and returns whether that has changed. The answers so
+   * far were then of another folder, and are void.
    */
-  boolean noteMounts(long now) {
-    if (now == mounts) {
+  boolean noteOrigin(String now) {
+    if (now.equals(origin)) {
       return false;
     }
     answer(List.of(), 0);
-    mounts = now;
+    origin = now;
     return true;
   }
 
@@ -211,12 +211,11 @@ final class Attendance implements AutoCloseable {
   }
 
   private void tell(Client to) throws InterruptedException {
-    long mountsBefore = mounts;
+    String originBefore = origin;
     Word now = word;
     String target =
         targetFor(now.offer)
-            + "&mounts="
-            + mountsBefore
+            + (originBefore.isEmpty() ? "" : "&origin=" + URLEncoder.encode(originBefore, UTF_8))
             + now.exposureId.map(id -> "&exposureId=" + id).orElse("")
             + (now.withheld == 0 ? "" : "&withheld=" + now.withheld)
             + (now.answers.isEmpty()

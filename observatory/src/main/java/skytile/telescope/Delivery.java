@@ -8,10 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import skytile.client.Client;
 import skytile.client.Client.SavedExposure;
 import skytile.exposure.Chips;
 import skytile.exposure.Column;
+import skytile.exposure.Coverage;
+import skytile.exposure.Exposure;
+import skytile.exposure.Ids;
+import skytile.sky.Vector;
 import skytile.table.UnitsHistory;
 import skytile.telescope.IngestSettings.Option;
 import skytile.telescope.Numbering.Step;
@@ -175,9 +180,25 @@ record Delivery(Staged staged, Numbering plan, UnitsHistory units) implements Cl
         !group.coverage.isEmpty()
             || (camera.coverage() ? group.isAPart : !settings.has(Option.COVERAGE)),
         group.stamp + " has no coverage, which --coverage demands; list it in the manifest");
-    if (!settings.has(Option.PARTIAL_COVERAGE)) {
+    if (!settings.has(Option.PARTIAL_COVERAGE)
+        && group.misfit.isPresent()
+        && (!group.isAPart || missesTheChipsThatItNames(group))) {
       group.checkCoverageFits();
     }
+  }
+
+  /** Of a part, nothing shows whether the chips that its coverage leaves out are most of all. */
+  private boolean missesTheChipsThatItNames(SpooledExposure group) {
+    Coverage outlines = staged.givenCoverage(group).outlines();
+    BitSet named = CoverageSearch.chipsOf(outlines);
+    Exposure part = staged.exposure(group, 1);
+    return IntStream.range(0, part.size())
+            .filter(row -> named.get(Ids.chipOf(part.keys()[row])))
+            .map(
+                row ->
+                    outlines.limitAt(Vector.of(part.ra()[row], part.dec()[row])).isEmpty() ? 1 : -1)
+            .sum()
+        > 0;
   }
 
   private static void checkHasAll(SpooledExposure group, BitSet chips, String whose) {

@@ -123,6 +123,8 @@ final class ManifestIndex {
   private final SequencedSet<Path> manifestsInTurn = new LinkedHashSet<>();
   private final Set<Path> lively = new HashSet<>();
 
+  private String origin = "";
+
   final NavigableMap<Long, Map<Path, Entry>> byId = new TreeMap<>();
 
   /** The files that are named as manifests and are none, or none yet. */
@@ -187,9 +189,9 @@ final class ManifestIndex {
     return Optional.ofNullable(nodes.get(path)).flatMap(it -> it.place);
   }
 
-  /** How many lay on the way to the watched folder at the last look. */
-  long mounts() {
-    return placeOf(folder).map(Mounts.Place::mounts).orElse(0L);
+  /** The {@link FolderOrigin} of the watched folder, as it was last seen. */
+  String origin() {
+    return origin;
   }
 
   private long mountsAbove(Path path) {
@@ -214,6 +216,9 @@ final class ManifestIndex {
                 ? Optional.of(mounts.now().placeOf(path))
                 : Optional.empty();
         shares.note(path, node.place, mountsAbove(path));
+        if (path.equals(folder) && node.place.isPresent()) {
+          origin = FolderOrigin.of(node.place.get().real());
+        }
         node.state = state;
         node.changedNanos = nowNanos;
         node.isCurrent = false;

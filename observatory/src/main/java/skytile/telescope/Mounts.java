@@ -52,7 +52,7 @@ record Mounts(List<String> points) {
     return new Mounts(table.lines().map(line -> unescape(line.split(" ", -1)[1])).toList());
   }
 
-  private static String unescape(String point) {
+  static String unescape(String point) {
     return ESCAPE
         .matcher(point)
         .replaceAll(

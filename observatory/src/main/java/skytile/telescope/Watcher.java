@@ -143,7 +143,7 @@ public final class Watcher implements AutoCloseable {
       lookedFor = calls;
       reviewedNanos = nanoTime.getAsLong() - RETRY.toNanos();
     }
-    if (attendance.noteMounts(index.mounts())) {
+    if (attendance.noteOrigin(index.origin())) {
       calls = List.of();
       lookedFor = calls;
     }

@@ -40,7 +40,7 @@ class DeadlineSimulationTest {
 
   private Site site;
   private Machine client;
-  private long mounts = 1;
+  private String origin = "nfs:/";
 
   static IntStream seeds() {
     return IntStream.rangeClosed(1, Integer.getInteger("simulation.deadlineSeeds", 30));
@@ -260,13 +260,15 @@ class DeadlineSimulationTest {
     replaceLeader(true);
     ChipWorker others = sending(1);
     rest(20_000);
-    mounts = 0;
-    List<Object> turns = new ArrayList<>();
-    answerUntil(new ChipOffer(8, 0), () -> turns.add(0) && turns.size() > 18);
-    assertThat(waiting()).contains("has lost the share");
+    origin = "ext4:/inbox/";
+    for (long run = 8; run <= 9; run++) {
+      List<Object> turns = new ArrayList<>();
+      answerUntil(new ChipOffer(run, 0), () -> turns.add(0) && turns.size() > 18);
+    }
+    assertThat(waiting()).contains("as if its share were away");
 
-    mounts = 1;
-    answerUntil(new ChipOffer(8, 0), others::isSaved);
+    origin = "nfs:/";
+    answerUntil(new ChipOffer(10, 0), others::isSaved);
   }
 
   @Test
@@ -307,7 +309,7 @@ class DeadlineSimulationTest {
     ChipWorker own = new ChipWorker(site, client, 1, 1, Band.R, List.of());
     own.offer(new ChipOffer(7, 1));
     answerUntil(new ChipOffer(7, 1), own::isSaved);
-    tell(new Attend(new ChipOffer(7, 2), Optional.empty(), FOLDER, List.of(), 0, true, 1));
+    tell(new Attend(new ChipOffer(7, 2), Optional.empty(), FOLDER, List.of(), 0, true, origin));
     rest(1000);
     replaceLeader(true);
     ChipWorker others = sending(2);
@@ -371,13 +373,13 @@ class DeadlineSimulationTest {
 
   private List<RollCall> attend(List<Long> answers) {
     return tell(
-        new Attend(new ChipOffer(7, 0), Optional.empty(), FOLDER, answers, 0, false, mounts));
+        new Attend(new ChipOffer(7, 0), Optional.empty(), FOLDER, answers, 0, false, origin));
   }
 
   private void answerUntil(ChipOffer latest, BooleanSupplier isDone) {
     List<Long> answers = List.of();
     for (int turn = 0; turn < 20 && !isDone.getAsBoolean(); turn++) {
-      Attend word = new Attend(latest, Optional.empty(), FOLDER, answers, 0, false, mounts);
+      Attend word = new Attend(latest, Optional.empty(), FOLDER, answers, 0, false, origin);
       answers = tell(word).stream().map(RollCall::number).toList();
       rest(250);
     }

@@ -543,6 +543,21 @@ class ChipManifestsEndToEndTest {
   }
 
   @Test
+  void aPartsCoverageIsHeldOnlyAgainstTheChipsThatItNames() throws Exception {
+    succeeds("camera", "--chips=0-3", "--deadline=600", "--dir", home);
+    write(inbox, "e1-coverage.csv", coverageOf(3).replace("\n3,", "\n0,"));
+    manifest(inbox, "e1-coverage", "exposure 1", "e1-coverage.csv");
+    finish(1, 0);
+    finish(1, 2, tableOf(1, 2) + "1,60001,r,3.1,1,1,1\n");
+    watchUntilItSays("lie outside all chips of the coverage");
+
+    sealCoverage(1, "e1-coverage", 0, 1, 3);
+    CompletableFuture<Outcome> others = sendElsewhere(1, Optional.empty(), 1, 3);
+    watchUntil("it is saved", others::isDone);
+    assertThat(coveredChips()).containsExactly(0, 1, 3);
+  }
+
+  @Test
   void aSecondCoverageIsAwaitedUntilTheDeadline() throws Exception {
     succeeds("camera", "--chips=0-3", "--coverage", "--deadline=600", "--dir", home);
     sealCoverage(1, "e1-coverage-a", 0, 1, 2);

@@ -46,7 +46,8 @@ public final class ChipRequests {
    * @param answers the roll calls after which it has looked, and found no more than it offers
    * @param withheld the chips of its largest group of another time or band than its offer
    * @param isStopped whether this is its last word, since it was told to end
-   * @param mounts how many lie on the way to its folder, or 0 before it has looked
+   * @param origin tells its folder from what lies at that path while a share is away. It is empty
+   *     until the watcher has looked
    */
   public record Attend(
       ChipOffer latest,
@@ -55,7 +56,7 @@ public final class ChipRequests {
       List<Long> answers,
       long withheld,
       boolean isStopped,
-      long mounts)
+      String origin)
       implements Request<RollCalls> {}
 
   /** An operator's word that no deadline is to wait for the watcher of this folder. */
@@ -77,7 +78,7 @@ public final class ChipRequests {
    * @param stoppedWith the parts of its last offer, if it was stopped
    */
   public record KeptWatcher(
-      long watcher, String folder, long mounts, Optional<List<Integer>> stoppedWith) {}
+      long watcher, String folder, String origin, Optional<List<Integer>> stoppedWith) {}
 
   /**
    * The deadlines whose time is up.

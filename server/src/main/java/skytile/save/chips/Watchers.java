@@ -44,7 +44,7 @@ final class Watchers {
       }
       String trouble =
           isUnmounted
-              ? "has lost the share that its folder was on. Mount that"
+              ? "now sees another folder there, as if its share were away. Mount that"
               : "has been away for %s s. Start it".formatted(silence.toSeconds());
       return ("the watcher of %1$s %2$s again, or if its chips will not come, run \"skytile skip"
               + " --watcher '%1$s'\"")
@@ -60,7 +60,9 @@ final class Watchers {
     Optional<Long> exposureId = Optional.empty();
     List<Long> answers = List.of();
     long withheld;
-    long mounts;
+
+    /** Empty if unknown, or while it only stands where an earlier run's folder was. */
+    String origin = "";
 
     /** Of its last offer, as in {@link Gathering#lacks}. */
     List<Integer> parts = List.of();
@@ -106,7 +108,6 @@ final class Watchers {
     own.awayAfter = Optional.empty();
     own.isGivenUp = false;
     own.isStopped |= word.isStopped();
-    own.mounts = Math.max(own.mounts, word.mounts());
     if (word.latest().number() >= own.offer) {
       own.offer = word.latest().number();
       own.exposureId = word.exposureId();
@@ -117,12 +118,17 @@ final class Watchers {
     Predicate<Known> isReplaced =
         it ->
             it.folder.equals(own.folder)
-                && it.mounts <= own.mounts
+                && (it.origin.isEmpty() || it.origin.equals(word.origin()))
                 && (it.isAway() || (own.metNanos - it.spokeNanos > 0 && it.isSilent()));
     if (own.parts.isEmpty()) {
       known.values().stream().filter(isReplaced).forEach(it -> own.parts = it.parts);
     }
     known.values().removeIf(isReplaced);
+    if (!word.origin().isEmpty()) {
+      boolean standsIn =
+          namesakesOf(own).anyMatch(it -> it.hasLeft() && !it.isGivenUp && !it.origin.isEmpty());
+      own.origin = standsIn ? "" : word.origin();
+    }
   }
 
   /** Notes a request that waits with this offer, which has these parts of an exposure. */
@@ -180,7 +186,7 @@ final class Watchers {
       }
       Known own = of(each.watcher());
       own.folder = each.folder();
-      own.mounts = Math.max(own.mounts, each.mounts());
+      own.origin = each.origin();
       each.stoppedWith().ifPresent(parts -> own.parts = parts);
       own.isStopped |= each.stoppedWith().isPresent();
     }
@@ -195,7 +201,7 @@ final class Watchers {
                 new KeptWatcher(
                     it.getKey(),
                     it.getValue().folder,
-                    it.getValue().mounts,
+                    it.getValue().origin,
                     Optional.of(it.getValue().parts).filter(_ -> it.getValue().isStopped)))
         .sorted(Comparator.comparingLong(KeptWatcher::watcher))
         .toList();
@@ -221,9 +227,12 @@ final class Watchers {
     return known.computeIfAbsent(watcher, _ -> new Known());
   }
 
+  private Stream<Known> namesakesOf(Known one) {
+    return known.values().stream().filter(it -> !it.equals(one) && it.folder.equals(one.folder));
+  }
+
   private boolean isUnmounted(Known one) {
-    return known.values().stream()
-        .anyMatch(it -> it.folder.equals(one.folder) && it.mounts < one.mounts && !it.hasLeft());
+    return !one.origin.isEmpty() && namesakesOf(one).anyMatch(it -> !it.hasLeft());
   }
 
   boolean knows(long watcher) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 import skytile.cluster.FeatureLevel;
 import skytile.exposure.Ids;
 import skytile.save.access.ClusterLedger;
@@ -26,7 +27,7 @@ final class WatcherRoute {
 
   static Route of(ClusterLedger ledger) {
     return Route.of("POST", "/v1/watchers", call -> attend(call, ledger))
-        .taking("offer", "exposureId", "folder", "answers", "withheld", "stopped", "mounts")
+        .taking("offer", "exposureId", "folder", "answers", "withheld", "stopped", "origin")
         .needing(Route.Access.INGEST);
   }
 
@@ -55,7 +56,7 @@ final class WatcherRoute {
             query.text("answers").map(list -> numbers("answers", list)).orElse(List.of()),
             query.whole("withheld", 0, Integer.MAX_VALUE).orElse(0L),
             query.flag("stopped").orElse(false),
-            query.whole("mounts", 0, Integer.MAX_VALUE).orElse(0L));
+            StringUtils.left(query.text("origin").orElse(""), MAX_FOLDER_CHARS));
     requireTheirSay(ledger);
     RollCalls answer = Call.await(ledger.askLeader(word));
     List<?> gathering =
