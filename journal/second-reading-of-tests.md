@@ -74,3 +74,14 @@ Kafka across a promotion, `test_own_columns` and the end of a resend's patience 
 ## `TileAudit`, read again
 
 A second reader, who changed neither the audit nor the product, found the change of `notePresence` looser but justified. While the leader is paused, sound nodes also age towards being given up, and the check of a majority is unchanged. No test pins the change, since seed 10641 now takes another course.
+
+## After a lost node's readers were spread
+
+A reader who had written none of it read these changes of the commit "Spread a lost node's readers over the near ones".
+
+| test | verdict | why |
+| --- | --- | --- |
+| `ClientTest`, the resume after cuts | as strict | The nodes take their parts in the order in which they are reached. The last query is still exact, and each node is now asked just once |
+| `ClientTest.afterAFailureItLeavesSooner` | as strict | The same parts and the same bound |
+| `LostNodeTest.itsReadersSpreadOverTheOthers` | as strict as the expected failure, and too weak for its name | 58 of 60 readers on one node would pass, and only `NodeOrder` by itself was held to an even spread. No node may now take over 45 |
+| `LostNodeTest.aNodeThatSaysNoOrNothingIsOvertaken` | sound | It lets 7 of 20 go astray, for starved machines. By calculation, a client that overtakes nobody passes once in 5,000 runs, and one that takes a no for a yes once in 8 |

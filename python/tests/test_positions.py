@@ -288,3 +288,12 @@ def test_any_ranges_that_pass_on_a_position_hand_out_each_alert_once(survey, tmp
                     got = run(tmp_path / str(trial), most, connections=1, follow=False, **how)
                     assert got == owed, (run, trial, how, most)
                 handed_out.update(owed)
+
+
+def test_a_file_with_a_wrong_digit_fails_its_checksum(tmp_path):
+    path = tmp_path / "position"
+    with closing(PositionFile(path, "0/1")) as file:
+        file.write(Position("from", 17))
+    path.write_text(path.read_text().replace("from=17", "from=18"))
+    with pytest.raises(skytile.SkytileError, match="fails its checksum"):
+        PositionFile(path, "0/1")

@@ -40,7 +40,7 @@ class LostNodeTest {
     nodes.forEach(FakeNode::close);
   }
 
-  /** The chance that one of three gets none of them is below one in a billion. */
+  /** The chance that one of three gets none of them, or over 45, is below one in a billion. */
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, true"})
   void itsReadersSpreadOverTheOthers(boolean isFrozen, boolean othersSayFit) throws Exception {
@@ -51,7 +51,9 @@ class LostNodeTest {
 
     readAll();
 
-    assertThat(nodes).allSatisfy(node -> assertThat(node.queries).isNotEmpty());
+    assertThat(nodes.getFirst().queries).isNotEmpty();
+    assertThat(nodes.subList(1, 4))
+        .allSatisfy(node -> assertThat(node.queries).hasSizeBetween(1, 45));
   }
 
   @Test
