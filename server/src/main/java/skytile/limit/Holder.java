@@ -25,6 +25,11 @@ public interface Holder {
     return 0;
   }
 
+  /** Whether it asks again by itself, and goes on where it was, if its replay is ended. */
+  default boolean takesTurns() {
+    return false;
+  }
+
   /** Makes it close its permits soon. */
   void evict();
 

@@ -33,6 +33,8 @@ public final class StreamSubscriptions implements Subscriptions {
       WantedAlerts subscription, long exposureId, int skipped, Holder client) {
     Rereads.Link link =
         rereads.open(client.origin(), subscription, exposureId, streams.lastPublished());
+    // The first stream holds the client's place among the replays for the second.
+    CompletableFuture<Void> reopened = new CompletableFuture<>();
     CompletableFuture<Bounds> start =
         skipped == 0
             ? CompletableFuture.completedFuture(Bounds.between(exposureId, Long.MAX_VALUE))
@@ -40,11 +42,12 @@ public final class StreamSubscriptions implements Subscriptions {
                     new WantedAlerts(subscription.filter(), subscription.part(), false),
                     Bounds.between(exposureId, exposureId),
                     client)
-                .thenCompose(stream -> new Skipping(stream, skipped).lastAlertId)
+                .thenCompose(stream -> new Skipping(stream, skipped, reopened).lastAlertId)
                 .thenApply(Bounds::after);
-    return start
-        .thenCompose(bounds -> open(subscription, bounds, client))
-        .thenApply(stream -> pull(stream, link));
+    CompletableFuture<OpenStream> opened =
+        start.thenCompose(bounds -> open(subscription, bounds, client));
+    Futures.whenDone(opened, () -> reopened.complete(null));
+    return opened.thenApply(stream -> pull(stream, link));
   }
 
   private Pull<PulledAlert> pull(OpenStream stream, Rereads.Link link) {
@@ -69,16 +72,15 @@ public final class StreamSubscriptions implements Subscriptions {
     return streams.openTrusted(new Selection(bounds, of.part(), of.filter(), of.history()), client);
   }
 
-  /** Finds the last of so many alerts at the start of a stream, and closes that. */
+  /** Finds the last of so many alerts at the start of a stream. */
   private static final class Skipping implements KeySubscriber {
     final CompletableFuture<Long> lastAlertId = new CompletableFuture<>();
     private final int skipped;
     private int seen;
 
-    Skipping(OpenStream stream, int skipped) {
+    Skipping(OpenStream stream, int skipped, CompletableFuture<?> keptUntil) {
       this.skipped = skipped;
-      Futures.whenDone(lastAlertId, stream::close);
-      stream.keepUntil(lastAlertId);
+      stream.keepUntil(keptUntil);
       Futures.whenDone(stream.closed(), () -> failed(new Unavailable("this node is stopping")));
       stream.deliverTo(this, stream.newExecutor(() -> false, this::failed));
     }

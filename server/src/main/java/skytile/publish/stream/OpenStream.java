@@ -80,6 +80,7 @@ public final class OpenStream {
     this.lag = lag;
     slot = streams.slots().enter(selection, lag.startsAsReplay(), client);
     Futures.whenDone(closed, slot::leave);
+    slot.offerTurns(this::isPastItsFirstExposure, () -> streams.loop().execute(this::close));
     screen =
         named.filter(_ -> !isLive()).flatMap(it -> streams.screens().use(it, start, isReplay()));
     screen.ifPresent(use -> whenStopped(use::end));
@@ -129,6 +130,11 @@ public final class OpenStream {
                 .shareOf(origin(), weight())
                 .execute(task),
         onFailure);
+  }
+
+  /** Never so for a stream of one exposure, which only looks for the place where another starts. */
+  private boolean isPastItsFirstExposure() {
+    return completeThrough >= start.from() && start.until() > start.from();
   }
 
   private int weight() {

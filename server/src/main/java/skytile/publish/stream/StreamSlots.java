@@ -8,6 +8,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import skytile.filter.Filter;
 import skytile.limit.Holder;
@@ -15,6 +18,7 @@ import skytile.limit.Limiter;
 import skytile.limit.Origin;
 import skytile.limit.StreamLimits;
 import skytile.publish.range.Selection;
+import skytile.world.Futures;
 import skytile.world.Unavailable;
 
 /** Counts a node's open streams against its limits. Any thread may use it. */
@@ -23,6 +27,7 @@ final class StreamSlots {
   private final StreamLimits limits;
   private final Limiter streams;
   private final Limiter replays;
+  private final ReplayTurns turns;
   private final Limiter filterBytes;
   private final Set<Slot> open = new LinkedHashSet<>();
 
@@ -32,9 +37,10 @@ final class StreamSlots {
   /** The streams that have each list, of which the oldest pays for its one copy. */
   private final Map<Object, SequencedSet<Slot>> sharing = new HashMap<>();
 
-  private record Replay(Limiter.Permit permit, Set<Slot> slots) {}
+  private record Replay(Limiter.Permit permit, Set<Slot> slots, long sinceNanos) {}
 
-  StreamSlots(StreamLimits limits) {
+  StreamSlots(StreamLimits limits, LongSupplier nanos) {
+    turns = new ReplayTurns(nanos);
     this.limits = limits;
     streams = new Limiter("open streams", limits.streams());
     replays = new Limiter("replays", limits.replays());
@@ -88,11 +94,30 @@ final class StreamSlots {
   private void joinReplay(Slot slot) {
     Replay replay = replaying.get(slot.client);
     if (replay == null) {
-      replay = new Replay(replays.take(slot, 1), new LinkedHashSet<>());
+      replay = new Replay(takeReplay(slot), new LinkedHashSet<>(), turns.begin(slot.client));
       replaying.put(slot.client, replay);
     }
     replay.slots.add(slot);
     slot.isReplay = true;
+  }
+
+  private Limiter.Permit takeReplay(Slot slot) {
+    try {
+      return replays.take(slot, 1);
+    } catch (Unavailable full) {
+      if (!slot.client.takesTurns()) {
+        throw full;
+      }
+      List<ReplayTurns.Running> running = new ArrayList<>();
+      replaying.forEach(
+          (client, it) ->
+              running.add(
+                  new ReplayTurns.Running(
+                      client, it.sinceNanos, it.slots.stream().anyMatch(Slot::hasAdvanced))));
+      Holder last = turns.ask(slot.client, running).orElseThrow(() -> full);
+      List.copyOf(Objects.requireNonNull(replaying.get(last)).slots).forEach(Slot::interrupt);
+      return replays.take(slot, 1);
+    }
   }
 
   private synchronized void leaveReplay(Slot slot) {
@@ -112,6 +137,8 @@ final class StreamSlots {
     private Limiter.@Nullable Permit filterPermit;
     private long paidBytes;
     private volatile boolean isReplay;
+    private final CompletableFuture<Void> interrupted = new CompletableFuture<>();
+    private volatile BooleanSupplier advanced = () -> false;
 
     private Slot(Holder client) {
       this.client = client;
@@ -136,6 +163,23 @@ final class StreamSlots {
     public void evict() {
       leave();
       client.evict();
+    }
+
+    /** Says how to tell that its stream has finished an exposure, and how to end it at a turn. */
+    void offerTurns(BooleanSupplier hasAdvanced, Runnable end) {
+      if (client.takesTurns()) {
+        advanced = hasAdvanced;
+        Futures.whenDone(interrupted, end);
+      }
+    }
+
+    private boolean hasAdvanced() {
+      return advanced.getAsBoolean();
+    }
+
+    private void interrupt() {
+      leave();
+      interrupted.complete(null);
     }
 
     boolean isReplay() {

@@ -114,7 +114,7 @@ public final class Streams implements AutoCloseable {
             this::lastPublished,
             files::hasJustRefused,
             limits.spoolBytes() / WINDOW_PART);
-    slots = new StreamSlots(limits);
+    slots = new StreamSlots(limits, world.loop()::nanoTime);
 
     scopes = new Scopes(ledger);
     recipes = new Recipes(ledger);

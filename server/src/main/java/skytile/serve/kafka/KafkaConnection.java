@@ -123,6 +123,11 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   }
 
   @Override
+  public boolean takesTurns() {
+    return true;
+  }
+
+  @Override
   public void evict() {
     var _ = channel.close();
   }

@@ -48,6 +48,11 @@ final class KafkaSession implements AutoCloseable {
     }
 
     @Override
+    public boolean takesTurns() {
+      return connection.takesTurns();
+    }
+
+    @Override
     public void evict() {
       connection.evict();
     }

@@ -1,5 +1,6 @@
 package skytile.publish.stream;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
@@ -28,7 +29,8 @@ class StreamSlotsTest {
       new Selection(Selection.Bounds.between(1, 1), StreamPart.WHOLE, Optional.empty(), true);
 
   private final StreamLimits limits = StreamLimits.at(1024);
-  private final StreamSlots slots = new StreamSlots(limits);
+  private long nanos;
+  private final StreamSlots slots = new StreamSlots(limits, () -> nanos);
 
   @Test
   void theStreamsOfOneConnectionAreOneReplayUntilTheLastHasCaughtUp() {
@@ -47,10 +49,94 @@ class StreamSlotsTest {
     slots.enter(ALL, true, connection());
   }
 
+  /** Nobody ever catches up, and a third of them ask twenty times as often as the rest. */
+  @Test
+  void consumersThatOutnumberTheReplaysAllHaveTheirTurns() {
+    int rounds = 6;
+    List<Consumer> all =
+        Stream.generate(() -> new Consumer("crowd"))
+            .limit((long) rounds * limits.replays())
+            .toList();
+    long longestNanos = rounds * ReplayTurns.TURN.plusSeconds(1).toNanos();
+    for (int tick = 0; tick < 2000; tick++, nanos += 50_000_000) {
+      for (int at = 0; at < all.size(); at++) {
+        Consumer next = all.get(at);
+        if (at % 3 == 0 || (tick + at) % 20 == 0) {
+          next.ask();
+        }
+        assertThat(nanos - next.readNanos).as("the wait of %s", at).isLessThan(longestNanos);
+      }
+      assertThat(all.stream().filter(it -> it.isReading).count())
+          .isLessThanOrEqualTo(limits.replays());
+    }
+  }
+
+  @Test
+  void noTurnEndsBeforeAnExposureIsFinishedOrForAClientThatHasMoreReplays() {
+    var other = new Consumer("other");
+    other.ask();
+    List<Consumer> crowd =
+        Stream.generate(() -> new Consumer("crowd")).limit(limits.replays()).toList();
+    crowd.forEach(it -> it.advances = false);
+    crowd.forEach(Consumer::ask);
+    nanos += 10 * ReplayTurns.TURN.toNanos();
+
+    crowd.getLast().ask();
+    assertThat(crowd.getLast().isReading).isFalse();
+
+    crowd.get(1).advances = true;
+    crowd.getLast().ask();
+    assertThat(List.of(other, crowd.getFirst(), crowd.getLast())).allMatch(it -> it.isReading);
+    assertThat(crowd.get(1).isReading).isFalse();
+  }
+
+  private final class Consumer implements Holder {
+    private final Origin origin;
+    private boolean advances = true;
+    private boolean isReading;
+    private long readNanos;
+
+    Consumer(String address) {
+      origin = new Origin(address, "");
+    }
+
+    void ask() {
+      try {
+        if (!isReading) {
+          slots.enter(ALL, true, this).offerTurns(() -> advances, () -> isReading = false);
+          isReading = true;
+        }
+        readNanos = nanos;
+      } catch (Unavailable full) {
+        assertThat(full).hasMessageContaining("replays");
+      }
+    }
+
+    @Override
+    public Origin origin() {
+      return origin;
+    }
+
+    @Override
+    public State state() {
+      return State.ACTIVE;
+    }
+
+    @Override
+    public boolean takesTurns() {
+      return true;
+    }
+
+    @Override
+    public void evict() {
+      throw new AssertionError("a turn must not close the connection");
+    }
+  }
+
   @Test
   void identicalListsCountOnceForAsLongAsAnyStreamHasThem() {
     Filter sample = list(0);
-    StreamSlots small = new StreamSlots(withRoom(sample.memoryBytes() * 5 / 2));
+    StreamSlots small = new StreamSlots(withRoom(sample.memoryBytes() * 5 / 2), () -> nanos);
     SplittableRandom random = new SplittableRandom(1);
     List<Map.Entry<Integer, StreamSlots.Slot>> open = new ArrayList<>();
     for (int step = 0; step < 400; step++) {
