@@ -3,6 +3,7 @@ package skytile.serve.kafka;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -16,6 +17,7 @@ import skytile.publish.offsets.SafeEnds;
 import skytile.publish.topic.NumberedRecord;
 import skytile.publish.topic.RecordReader;
 import skytile.publish.topic.ServedTopic;
+import skytile.world.Futures;
 import skytile.world.Unavailable;
 
 /** What one fetch gathers of one partition. */
@@ -27,6 +29,7 @@ final class FetchedPartition {
     /** The answer must go now: it is full, or has an error to tell. */
     record Stopped() implements Step {}
 
+    /** It has nothing for now, and holds up no answer. */
     record AtEnd(CompletableFuture<?> counted) implements Step {}
 
     record Building(CompletableFuture<?> built) implements Step {}
@@ -79,7 +82,7 @@ final class FetchedPartition {
       return switch (offsets.find(partition, offset)) {
         case OffsetPlace.PastEnd _ -> new Step.AtEnd(counted);
         case OffsetPlace.InGap gap -> bridge(gap);
-        case InExposure place -> add(fetch.open().reader(topic, partition), offsets, place);
+        case InExposure place -> read(topic, offsets, place);
       };
     } catch (RuntimeException e) {
       fetch.open().close(name, partition);
@@ -116,6 +119,28 @@ final class FetchedPartition {
     }
     batches.addMarker(gap.nextOffset() - 1);
     return advanceTo(gap.nextOffset());
+  }
+
+  private Step read(ServedTopic topic, PartitionOffsets offsets, InExposure place) {
+    Retries retries = fetch.open().retries();
+    long waitNanos = retries.waitNanos(asked());
+    if (waitNanos > 0) {
+      return new Step.AtEnd(
+          new CompletableFuture<>().completeOnTimeout(true, waitNanos, TimeUnit.NANOSECONDS));
+    }
+    RecordReader reader = fetch.open().reader(topic, partition);
+    try {
+      Step step = add(reader, offsets, place);
+      if (step instanceof Step.Added) {
+        retries.served(asked());
+      }
+      return step;
+    } catch (RuntimeException e) {
+      if (Futures.cause(e) instanceof Unavailable) {
+        retries.refused(asked());
+      }
+      throw e;
+    }
   }
 
   /** It makes room for the most that the records can take, and gives back what they do not. */

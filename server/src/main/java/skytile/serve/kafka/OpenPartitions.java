@@ -26,6 +26,7 @@ final class OpenPartitions implements AutoCloseable {
 
   private final Refusals refusals;
   private final RoundedSeeks roundedSeeks = new RoundedSeeks(this::makeRoom);
+  private final Retries retries = new Retries(System::nanoTime);
   private final Holder client;
   private final Limiter input;
   private final Map<TopicPartition, Kept> readers = new HashMap<>();
@@ -76,6 +77,10 @@ final class OpenPartitions implements AutoCloseable {
     return roundedSeeks;
   }
 
+  Retries retries() {
+    return retries;
+  }
+
   /** Closes those that no recent fetch has named. */
   void closeUnused() {
     long now = System.nanoTime();
@@ -93,6 +98,7 @@ final class OpenPartitions implements AutoCloseable {
   void closeReaders() {
     readers.values().forEach(kept -> kept.reader.close());
     readers.clear();
+    retries.clear();
     giveBackRoom();
   }
 
@@ -117,7 +123,7 @@ final class OpenPartitions implements AutoCloseable {
   }
 
   private int entries() {
-    return readers.size() + refusals.size() + roundedSeeks.size();
+    return readers.size() + refusals.size() + roundedSeeks.size() + retries.size();
   }
 
   private static int coveredBy(int permits) {
