@@ -51,11 +51,11 @@ final class ChipCache {
   /** Threads that want the same small block wait for the first. */
   private final Object[] locks = Stream.generate(Object::new).limit(64).toArray();
 
-  ChipCache(Supplier<Coverages> coverages, GapStore store, long bytes) {
+  ChipCache(Supplier<Coverages> coverages, GapStore store, PoseShelf shelf, long bytes) {
     this.coverages = coverages;
     largeBlocks = new BoundedCache<>(bytes / 12);
     searches = new NoLimitRanges(store, bytes / 12);
-    poses = new Poses(bytes / 4);
+    poses = new Poses(shelf, bytes / 4);
     detailBytes = bytes - bytes / 6 - bytes / 4;
     details = new BoundedCache<>(detailBytes);
   }
@@ -84,8 +84,9 @@ final class ChipCache {
     ChipSummary summary = kept == null ? null : kept.get();
     if (summary == null) {
       ChipSummary map = (ChipSummary) details.get(visits.ids[at]);
-      summary = map != null ? map : poses.of(visits.ids[at]);
+      summary = map != null ? map : poses.inMemory(visits.ids[at]);
       visits.maps[at] = summary == null ? null : new WeakReference<>(summary);
+      summary = summary != null ? summary : poses.shelved(visits.ids[at]);
     }
     double flux = summary == null ? Double.NaN : summary.limitAt(direction);
     if (!Double.isNaN(flux)) {

@@ -1,5 +1,6 @@
 package skytile.coverage;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -80,7 +81,15 @@ final class ChipPattern {
     /** With its entry in the cache. */
     @Override
     public long bytes() {
-      return 200L + (warp == null ? 0 : Warp.BYTES);
+      return 220L + (warp == null ? 0 : Warp.BYTES);
+    }
+
+    /** For its pattern's {@link #readPose}. */
+    void writeTo(ByteBuffer out) {
+      toPattern.writeTo(out.putDouble(slack).put((byte) (warp == null ? 0 : 1)));
+      if (warp != null) {
+        warp.writeTo(out);
+      }
     }
   }
 
@@ -104,6 +113,17 @@ final class ChipPattern {
     return chips.stream().allMatch(Outline::isSmall)
         ? Optional.of(new ChipPattern(coverage, chips)).filter(it -> it.fit(chips).isPresent())
         : Optional.empty();
+  }
+
+  /** With its outlines, which take twice what its map does. */
+  long bytes() {
+    return 3 * map.bytes();
+  }
+
+  Pose readPose(ByteBuffer in) {
+    double slack = in.getDouble();
+    boolean hasWarp = in.get() != 0;
+    return new Pose(map, LinearMap.read(in), hasWarp ? new Warp(plane, in) : null, slack);
   }
 
   /** The map is the one that fits the centres of three chips that lie far apart. */

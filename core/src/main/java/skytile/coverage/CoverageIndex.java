@@ -39,12 +39,13 @@ public final class CoverageIndex {
 
   /** The supplier opens a reader of the exposures that were added. It costs nothing until read. */
   public CoverageIndex(Supplier<Coverages> coverages, long cacheBytes) {
-    this(coverages, GapStore.NONE, cacheBytes);
+    this(coverages, GapStore.NONE, PoseShelf.NONE, cacheBytes);
   }
 
-  public CoverageIndex(Supplier<Coverages> coverages, GapStore store, long cacheBytes) {
+  public CoverageIndex(
+      Supplier<Coverages> coverages, GapStore store, PoseShelf shelf, long cacheBytes) {
     lists = new VisitLists(cacheBytes / 5, cacheBytes / 2);
-    chips = new ChipCache(coverages, store, cacheBytes - cacheBytes / 5);
+    chips = new ChipCache(coverages, store, shelf, cacheBytes - cacheBytes / 5);
     gaps = new GapKeeper(chips, store);
   }
 

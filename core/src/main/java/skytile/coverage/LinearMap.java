@@ -1,5 +1,6 @@
 package skytile.coverage;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import skytile.sky.Vector;
 
@@ -27,6 +28,20 @@ final class LinearMap {
       byRow[at] = (float) sums[at];
     }
     return new LinearMap(byRow);
+  }
+
+  static LinearMap read(ByteBuffer in) {
+    float[] byRow = new float[9];
+    for (int at = 0; at < byRow.length; at++) {
+      byRow[at] = in.getFloat();
+    }
+    return new LinearMap(byRow);
+  }
+
+  void writeTo(ByteBuffer out) {
+    for (float entry : byRow) {
+      out.putFloat(entry);
+    }
   }
 
   Vector directionOf(Vector direction) {

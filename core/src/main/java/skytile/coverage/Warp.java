@@ -1,5 +1,6 @@
 package skytile.coverage;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import skytile.sky.Vector;
 
@@ -71,6 +72,20 @@ final class Warp {
     for (int term = 0; term < TERMS; term++) {
       weights[term] = (float) (equations[term][TERMS] / equations[term][term]);
       weights[TERMS + term] = (float) (equations[term][TERMS + 1] / equations[term][term]);
+    }
+  }
+
+  /** One that was written, on the same plane. */
+  Warp(Plane plane, ByteBuffer in) {
+    this.plane = plane;
+    for (int at = 0; at < weights.length; at++) {
+      weights[at] = in.getFloat();
+    }
+  }
+
+  void writeTo(ByteBuffer out) {
+    for (float weight : weights) {
+      out.putFloat(weight);
     }
   }
 

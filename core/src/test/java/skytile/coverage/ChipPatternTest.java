@@ -2,6 +2,7 @@ package skytile.coverage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -28,7 +29,7 @@ class ChipPatternTest {
       Cameras sky = new Cameras(0, new double[] {0, 90, -89.9, 50}[seed % 4]);
       Coverage rigid = sky.mosaic(4, pitch, 0.9, 0, 0, random.nextDouble(7), random);
       Coverage visit = warped(rigid, Math.pow(10, random.nextDouble(-9, -2)), random);
-      Optional<Pose> pose = camera.fit(Outline.allOf(visit));
+      Optional<Pose> pose = camera.fit(Outline.allOf(visit)).map(it -> readBack(camera, it));
       fitted += pose.isPresent() ? 1 : 0;
       for (Coverage.Chip chip : pose.isPresent() ? visit.chips() : List.<Coverage.Chip>of()) {
         for (int at = 0; at < 4; at++) {
@@ -66,7 +67,7 @@ class ChipPatternTest {
       Coverage rigid = sky.mosaic(across, pitch, 0.95, 0, 0, random.nextDouble(7), random);
       Coverage visit = bent(rigid, sky, random.nextDouble(3, 30), random);
 
-      Optional<Pose> pose = camera.fit(Outline.allOf(visit));
+      Optional<Pose> pose = camera.fit(Outline.allOf(visit)).map(it -> readBack(camera, it));
 
       assertThat(pose).as("seed %d", seed).isPresent();
       for (Coverage.Chip chip : visit.chips()) {
@@ -84,6 +85,13 @@ class ChipPatternTest {
       }
     }
     assertThat(ruledOut).isGreaterThan(outside * 9 / 10);
+  }
+
+  /** A pose that has been on the shelf must be as good. */
+  private static Pose readBack(ChipPattern camera, Pose pose) {
+    ByteBuffer packed = ByteBuffer.allocate(PoseShelf.BYTES - Long.BYTES);
+    pose.writeTo(packed);
+    return camera.readPose(packed.flip());
   }
 
   /** By about so many arcsec at 2 degrees from the middle. */

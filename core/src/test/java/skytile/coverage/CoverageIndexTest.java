@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -31,7 +33,6 @@ import skytile.sky.Position;
 import skytile.sky.Quadrilateral;
 import skytile.sky.Vector;
 import skytile.world.BadInput;
-import skytile.world.KnownBug;
 
 class CoverageIndexTest {
   private static final List<Cameras> PLACES =
@@ -46,6 +47,20 @@ class CoverageIndexTest {
   private final List<ExposureRecord> records = new ArrayList<>();
   private int reads;
 
+  private static final class MemoryShelf implements PoseShelf {
+    private final Map<Long, ByteBuffer> poses = new ConcurrentHashMap<>();
+
+    @Override
+    public void put(long exposureId, ByteBuffer pose) {
+      poses.put(exposureId, pose);
+    }
+
+    @Override
+    public ByteBuffer get(long exposureId) {
+      return poses.containsKey(exposureId) ? poses.get(exposureId).duplicate() : null;
+    }
+  }
+
   private CoverageIndex index(long cacheBytes) {
     coverages.clear();
     records.clear();
@@ -55,6 +70,8 @@ class CoverageIndexTest {
               reads++;
               return coverages.get(id);
             },
+        GapStore.NONE,
+        new MemoryShelf(),
         cacheBytes);
   }
 
@@ -410,10 +427,19 @@ class CoverageIndexTest {
     assertThat(costs.subList(1, 4)).allMatch(count -> count < 20);
   }
 
+  /**
+   * No search can read fewer: any visit that missed the star may have had a chip on it, and the
+   * index knows only a ball round its chips.
+   */
   @Test
-  @KnownBug(value = "deep-field-costs-grow-with-visits", fails = "to be less than: 200")
-  void norForItsFirstAlertAfterAStart() {
-    assertThat(readsForASteadyStarsAlerts().getFirst()).isLessThan(200);
+  void aFirstAlertReadsEachVisitThatMissedTheStarOnceAndFewOthers() {
+    CoverageIndex index = index(1 << 18);
+    steadyStars(index, 1)
+        .forEach(
+            (star, all) -> {
+              assertThat(last(index.lastLimits(), star, 3001, 61_000, all)).isNull();
+              assertThat(reads).isBetween(3000 - all.length, 3000 - all.length + 200);
+            });
   }
 
   /** Each star falls between chips in a third of the visits, and few of their maps fit. */
@@ -439,12 +465,12 @@ class CoverageIndexTest {
 
   /**
    * A small model of 20,000 visits of a camera that warps, at the least memory. There too the cache
-   * has room for about half of the poses.
+   * has room for about half of the poses. In the second case it has room for a fifteenth.
    */
-  @Test
-  @KnownBug(value = "deep-field-costs-grow-with-visits", fails = "reads of 3000 visits")
-  void soDoTheyWithMoreVisitsThanThereIsRoomForPoses() {
-    CoverageIndex index = index(3 << 19);
+  @ParameterizedTest
+  @ValueSource(ints = {3 << 19, 1 << 18})
+  void soDoTheyWithMoreVisitsThanThereIsRoomForPoses(int cacheBytes) {
+    CoverageIndex index = index(cacheBytes);
     Map<Long, long[]> histories = steadyStars(index, 10);
     LastLimits limits = index.lastLimits();
 

@@ -14,6 +14,7 @@ import skytile.exposure.DecidedExposure;
 import skytile.exposure.Rider;
 import skytile.exposure.Withdrawals;
 import skytile.limit.MemoryShare;
+import skytile.limit.SpillFiles;
 import skytile.save.ledger.RowQuery;
 import skytile.sky.Cone;
 import skytile.world.Bisection;
@@ -49,7 +50,10 @@ public final class SkyIndex {
     this.background = background;
     index =
         new CoverageIndex(
-            store::coverages, new GapFiles(store), MemoryShare.COVERAGE_CACHE.bytes());
+            store::coverages,
+            new GapFiles(store),
+            new PoseFile(SpillFiles::open),
+            MemoryShare.COVERAGE_CACHE.bytes());
   }
 
   /** Stores what a node's first start would otherwise work out for each deep field. It blocks. */

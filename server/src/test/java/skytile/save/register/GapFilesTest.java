@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skytile.coverage.CoverageIndex;
+import skytile.coverage.PoseShelf;
 import skytile.coverage.UpperLimit;
 import skytile.exposure.Band;
 import skytile.exposure.Coverage;
@@ -88,6 +89,7 @@ class GapFilesTest {
                   return rows.get((int) id - 1).coverage();
                 },
             new GapFiles(RegisterStore.open(disk)),
+            PoseShelf.NONE,
             1 << 24);
     rows.forEach(
         it -> index.add(CoverageIndex.pack(Stream.of(it.head().exposure())), it.head().id()));
