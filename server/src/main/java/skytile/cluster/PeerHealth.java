@@ -27,7 +27,8 @@ import skytile.world.Scheduler;
  *   <li>when it was last <em>heard</em>, by any reply or heartbeat;
  *   <li>whether it is <em>silent</em>: a late answer prompted a ping, and it missed that too;
  *   <li>whether it is <em>slow</em>: it answers pings, but lately kept a call too long;
- *   <li>whether it <em>reads slowly</em>: it lately said so in answer to a ping;
+ *   <li>whether it <em>reads slowly</em>: it lately said so in answer to a ping, or was outrun in
+ *       {@link Races};
  *   <li>whether it is <em>streaming</em>: it has just said that its disk gives all that it can, or
  *       its cores while this node is about as busy;
  *   <li>whether it is <em>narrow</em>: its replies lately waited for its link;
@@ -53,6 +54,7 @@ public final class PeerHealth {
   private final Peers peers;
   private final Network network;
   private final Effort effort;
+  private final Races races;
   private final Map<Integer, Long> heardNanos = new ConcurrentHashMap<>();
   private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
   private final Set<Integer> unanswered = ConcurrentHashMap.newKeySet();
@@ -70,6 +72,11 @@ public final class PeerHealth {
     this.loop = loop;
     this.peers = peers;
     effort = new Effort(loop);
+    races = new Races(loop, this);
+  }
+
+  Races races() {
+    return races;
   }
 
   public Effort effort() {
@@ -125,6 +132,22 @@ public final class PeerHealth {
   /** Notes that the node has failed a call that another might have answered. */
   public void wasSlow(int node) {
     slowSinceNanos.put(node, loop.nanoTime());
+  }
+
+  void wasOutrun(int node) {
+    slowReadsNanos.put(node, loop.nanoTime());
+  }
+
+  /** Asks the node. An asker that calls itself idle is told only of the disk. */
+  void unlessItsDiskStreams(int node, Runnable action) {
+    Futures.listen(
+        peers.call(node, new Peers.Ping(false, /* asksOfStreaming= */ true, 0), ANSWER),
+        isAtRest -> {
+          if (isAtRest) {
+            action.run();
+          }
+        },
+        _ -> {});
   }
 
   public boolean isSlow(int node) {

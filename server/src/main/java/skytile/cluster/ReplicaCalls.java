@@ -27,7 +27,8 @@ import skytile.world.Unavailable;
  * Hedged requests: gets an answer for each shard from any one of its replicas, with one batch for
  * each node. When a node refuses, or is silent or slow, its shards are also asked of their next
  * replicas, and the first answer counts. Of a reply {@link ByShard}, only the refused shards are
- * asked again. Any thread may use it.
+ * asked again. A first choice whose calls are long is now and then tried in {@link Races}. Any
+ * thread may use it.
  *
  * <p>Of the replicas that seem well it asks this node, then those of its site, and then the others
  * by their {@link Distances}.
@@ -265,7 +266,11 @@ public final class ReplicaCalls {
             }
           });
       peers.health().watchRead(node, call, patience.slow(), passOver);
-      Futures.whenDone(result, () -> call.cancel(false));
+      if (asked.isEmpty()) {
+        peers.health().races().follow(node, call, result, passOver);
+      } else {
+        Futures.whenDone(result, () -> call.cancel(false));
+      }
       return result;
     }
 

@@ -16,7 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import skytile.world.DirectLinks;
 import skytile.world.Futures;
-import skytile.world.KnownBug;
 import skytile.world.ManualClock;
 import skytile.world.ReadTimes;
 
@@ -179,25 +178,86 @@ class ReplicaCallsTest {
   }
 
   @Test
-  @KnownBug(value = "replica-slow-for-another-cause", fails = "calls in a minute")
   void aReplicaThatAnswersEachCallJustInTimeIsPassedOver() {
     ReplicaCalls replicas = replicas(0, 1);
     peers(0).handle(Read.class, read -> answer(read, 1));
     assertThatItIsPassedOver(replicas);
   }
 
+  /** It has a third of its cores, and makes a few heads each second. */
+  @Test
+  void soIsASickOwnerThatSeemsAsBusyAsItsAsker() {
+    ReplicaCalls replicas = replicas(1, 1);
+    Peers sick = peers(0);
+    sick.health().effort().measure(() -> clock.nanoTime() / 3, 1);
+    asker.health().effort().measure(() -> clock.nanoTime() / 2, 1);
+    clock.every(Duration.ofMillis(300), sick.health().effort()::noteHeadway);
+    sick.handle(Read.class, read -> answer(read, 12));
+
+    assertThat(callsIn(120, replicas)).isGreaterThan(70);
+  }
+
+  /** Both take the same time, or the rival a little less or far more, or both await an event. */
+  @ParameterizedTest
+  @CsvSource({"1000, 1000", "1000, 400", "500, 5000", "0, 0"})
+  void aReplicaWhoseWorkIsLongKeepsItsCallsAndFewAreRepeated(int ownMillis, int rivalsMillis) {
+    ReplicaCalls replicas = replicas(0, 1);
+    int[] asked = new int[2];
+    for (int node : List.of(0, 1)) {
+      int millis = node == 0 ? ownMillis : rivalsMillis;
+      peers(node)
+          .handle(
+              Read.class,
+              read -> {
+                asked[node]++;
+                long toEvent = 1000 - Math.floorMod(clock.nanoTime() / 1_000_000, 1000) - node;
+                return answer(read, Duration.ofMillis(millis > 0 ? millis : toEvent));
+              });
+    }
+
+    assertThat(callsIn(600, replicas)).isLessThanOrEqualTo(asked[0]).isGreaterThan(500);
+    assertThat(asked[1]).isBetween(1, 15);
+  }
+
+  @Test
+  void noCallIsRepeatedWhileTheDiskStreamsOrLongCallsAreRare() {
+    ReplicaCalls replicas = replicas(0, 1);
+    List<Read> repeated = new ArrayList<>();
+    peers(1)
+        .handle(
+            Read.class,
+            read -> {
+              repeated.add(read);
+              return answer(read, 0);
+            });
+    Peers owner = peers(0);
+    owner.handle(Read.class, read -> answer(read, 1));
+    for (int exposure = 0; exposure < 50; exposure++) {
+      var _ = replicas.ask(List.of(0), Read::new);
+      clock.advance(Duration.ofSeconds(10));
+    }
+    owner.health().disclose(new ReadTimes(() -> clock.nanoTime() / 4));
+
+    assertThat(callsIn(120, replicas)).isGreaterThan(100);
+    assertThat(repeated).isEmpty();
+  }
+
   private void assertThatItIsPassedOver(ReplicaCalls replicas) {
+    assertThat(callsIn(60, replicas)).as("calls in a minute").isGreaterThan(300);
+  }
+
+  /** Each follows the answer to the one before. */
+  private int callsIn(int seconds, ReplicaCalls replicas) {
     int calls = 0;
     var open = replicas.ask(List.of(0), Read::new);
-    for (int tenth = 0; tenth < 600; tenth++) {
+    for (int tenth = 0; tenth < 10 * seconds; tenth++) {
       clock.advance(Duration.ofMillis(100));
       if (open.isDone()) {
         calls++;
         open = replicas.ask(List.of(0), Read::new);
       }
     }
-
-    assertThat(calls).as("calls in a minute").isGreaterThan(300);
+    return calls;
   }
 
   @Test
@@ -265,8 +325,12 @@ class ReplicaCallsTest {
   }
 
   private CompletableFuture<List<Integer>> answer(Read read, int seconds) {
+    return answer(read, Duration.ofSeconds(seconds));
+  }
+
+  private CompletableFuture<List<Integer>> answer(Read read, Duration delay) {
     CompletableFuture<List<Integer>> answer = new CompletableFuture<>();
-    clock.schedule(Duration.ofSeconds(seconds), () -> answer.complete(read.shards()));
+    clock.schedule(delay, () -> answer.complete(read.shards()));
     return answer;
   }
 
