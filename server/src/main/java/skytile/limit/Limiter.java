@@ -33,7 +33,8 @@ import skytile.world.Unavailable;
  * the lowest rank, then the earliest. A request for more than the capacity takes all of it. Any
  * thread may use it, and no holder is evicted or granted under its lock.
  *
- * <p>A permit moves from waiting to held, from held to evicted, and from any of them to closed.
+ * <p>A permit moves from waiting to held, from held to evicted, and from any of them to closed. A
+ * reader's may also move between held and the {@link SparePlaces}, and from those to evicted.
  */
 public final class Limiter {
   /** How often the first in line looks again for a holder that has stalled. */
@@ -48,6 +49,7 @@ public final class Limiter {
   private final Map<Object, Long> demand = new HashMap<>();
 
   private final PastStalls stalls;
+  private final SparePlaces<Permit> spare;
   private final Counter refusals;
   private final Counter evictions;
   private long capacity;
@@ -65,11 +67,21 @@ public final class Limiter {
 
   /** The clock is that by which truces lapse. */
   Limiter(String name, long capacity, LongSupplier nanoTime) {
+    this(name, capacity, 0, nanoTime);
+  }
+
+  private Limiter(String name, long capacity, int sparePlaces, LongSupplier nanoTime) {
+    spare = new SparePlaces<>(sparePlaces);
     stalls = new PastStalls(nanoTime);
     this.name = name;
     this.capacity = capacity;
     refusals = counter(name, "refused", "Requests that were refused because a limit was reached");
     evictions = evictionsUnder(name);
+  }
+
+  /** One that counts readers, who each {@link #take} 1, and has {@link SparePlaces} for them. */
+  public static Limiter ofReaders(String name, int capacity, int sparePlaces) {
+    return new Limiter(name, capacity, sparePlaces, System::nanoTime);
   }
 
   /** The metric of the evictions under a limit. */
@@ -110,8 +122,11 @@ public final class Limiter {
         if (held.remove(this) || evicted.remove(this)) {
           used -= amount;
           count(holder, -amount);
-        } else if (dequeue(this)) {
+        } else if (spare.remove(this) || dequeue(this)) {
           count(holder, -amount);
+        }
+        if (used < capacity) {
+          spare.firstReader().filter(spare::remove).ifPresent(Limiter.this::hold);
         }
         if (used < capacity / 2) {
           stalls.forget();
@@ -127,9 +142,8 @@ public final class Limiter {
     List<Permit> victims;
     synchronized (this) {
       permit = new Permit(holder, amount, 0);
-      boolean isFull = amount > 0 && shortfall(permit) > 0;
-      victims = isFull ? displace(permit) : List.of();
-      if (isFull && victims.isEmpty()) {
+      victims = amount > 0 ? displace(permit) : List.of();
+      if (amount > 0 && shortfall(permit) > 0) {
         throw refusal();
       }
       count(holder, permit.amount);
@@ -263,9 +277,18 @@ public final class Limiter {
         .flatMap(Set::stream)
         .filter(p -> !p.equals(newcomer))
         .forEach(p -> claims.add(Claim.of(p, Holder.pinned(p.holder.origin()), p.amount)));
-    List<Permit> victims =
-        new FairShare(newcomer.holder.origin(), newcomer.amount, capacity).victims(claims, needed);
-    victims.forEach(held::remove);
+    List<Permit> victims = new ArrayList<>();
+    Origin client = newcomer.holder.origin();
+    for (Permit chosen : new FairShare(client, newcomer.amount, capacity).victims(claims, needed)) {
+      held.remove(chosen);
+      if (isReprieved(Claim.of(chosen, chosen.holder, chosen.amount), client)) {
+        Optional<Permit> out = spare.add(chosen, chosen.holder).filter(spare::remove);
+        out.ifPresent(victims::add);
+        used -= out.isPresent() ? 0 : chosen.amount; // One that is evicted counts until it closes.
+      } else {
+        victims.add(chosen);
+      }
+    }
     evicted.addAll(victims);
     victims.stream()
         .map(it -> it.holder)
@@ -276,10 +299,17 @@ public final class Limiter {
 
   private Claim<Permit> claimAgainst(Permit newcomer, Permit permit) {
     Claim<Permit> claim = Claim.of(permit, permit.holder, permit.amount);
+    Origin client = newcomer.holder.origin();
+    // Those who keep coming back would otherwise push each other through the spare places.
     return claim.state() == State.STALLED
-            && stalls.spares(claim, newcomer.holder.origin(), hasOthers(newcomer))
+            && (stalls.spares(claim, client, hasOthers(newcomer))
+                || (isReprieved(claim, client) && stalls.hasTruce(client, claim.origin())))
         ? new Claim<>(permit, claim.origin(), State.ACTIVE, claim.waitedNanos(), claim.amount())
         : claim;
+  }
+
+  private boolean isReprieved(Claim<Permit> claim, Origin newcomer) {
+    return spare.isFor(claim, demand.getOrDefault(claim.origin(), 0L), newcomer);
   }
 
   /** Whether its client holds anything, or waits for more. */

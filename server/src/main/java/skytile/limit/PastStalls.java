@@ -54,6 +54,10 @@ final class PastStalls {
             || (holdsSome && stalled.waitedNanos() < truce(holder, newcomer)));
   }
 
+  boolean hasTruce(Origin client, Origin other) {
+    return truce(client, other) > 0;
+  }
+
   /** A forwarded address can be forged, so it counts only among the clients of its proxy. */
   private long truce(Origin client, Origin other) {
     boolean shareAddress = client.address().equals(other.address());

@@ -164,6 +164,79 @@ class LimiterTest {
     }
   }
 
+  /** The reader comes at any time, even with the crowd, and pauses for up to 55 s. */
+  @Test
+  void withSparePlacesItIsNeverCutAndNoNewcomerWaitsForThoseThatNeverRead() {
+    for (int seed = 0; seed < 60; seed++) {
+      Random random = new Random(seed);
+      limiter = Limiter.ofReaders("things", 20, 20);
+      int addresses = List.of(1, 7, 38).get(seed % 3);
+      List<Returner> all = new ArrayList<>();
+      for (int each = random.nextInt(21, 39); each > 0; each--) {
+        all.add(new Returner("crowd" + each % addresses, Integer.MAX_VALUE));
+      }
+      Returner reader = new Returner("reader", random.nextInt(5, 55));
+      int arrival = seed % 2 == 0 ? 0 : random.nextInt(200);
+      for (int second = 0; second < 500; second++) {
+        if (second == arrival) {
+          all.add(reader);
+        }
+        Collections.shuffle(all, random);
+        all.forEach(Returner::tick);
+        if (second % 100 == 99) {
+          take("prompt" + second, 1).permit.close();
+        }
+      }
+      assertThat(reader.client.isEvicted).as("seed %s", seed).isFalse();
+      assertThat(reader.admissions).as("seed %s", seed).isOne();
+    }
+  }
+
+  @Test
+  void sparePlacesAreBoundedAndNeverLeak() {
+    for (int seed = 0; seed < 200; seed++) {
+      Random random = new Random(seed);
+      limiter = Limiter.ofReaders("things", 10, 12);
+      List<Client> open = new ArrayList<>();
+      int most = 0;
+      for (int step = 0; step < 400; step++) {
+        try {
+          open.add(take(seed % 2 == 0 ? "proxy/" + step : "host" + step, 1));
+        } catch (Unavailable _) {
+          assertThat(limiter.used()).isEqualTo(10);
+        }
+        Client one = open.get(random.nextInt(open.size()));
+        switch (random.nextInt(12)) {
+          case 0 -> one.evict();
+          case 1 -> one.state = State.ACTIVE;
+          default -> stall(one, random.nextInt(3, 62));
+        }
+        open.removeIf(it -> it.isEvicted);
+        most = Math.max(most, open.size());
+        assertThat(limiter.used()).isLessThanOrEqualTo(Math.min(10, open.size()));
+      }
+      assertThat(most).as("seed %s", seed).isEqualTo(seed % 2 == 0 ? 18 : 22);
+      open.forEach(Client::evict);
+      assertThat(limiter.used()).isZero();
+    }
+  }
+
+  @Test
+  void whenTheyAreFullTheLongestStalledGoesAndAReaderGetsAnOrdinaryPlaceBack() {
+    limiter = Limiter.ofReaders("things", 1, 2);
+    List<Client> all = new ArrayList<>();
+    for (int seconds : new int[] {5, 9, 4}) {
+      all.add(take("host" + seconds, 1));
+      stall(all.getLast(), seconds);
+    }
+    Client last = take("new", 1);
+    assertThat(all).map(it -> it.isEvicted).containsExactly(false, true, false);
+
+    all.getFirst().state = State.ACTIVE;
+    last.permit.close();
+    assertRefused("another", 1);
+  }
+
   @Test
   void aTruceDelaysNoNewClientAndEndsWithTheCrowding() {
     limiter = new Limiter("things", 4);

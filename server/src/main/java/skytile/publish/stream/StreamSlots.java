@@ -23,6 +23,8 @@ import skytile.world.Unavailable;
 
 /** Counts a node's open streams against its limits. Any thread may use it. */
 final class StreamSlots {
+  /** Beyond each limit, for those whose pause may be that of a slow reader. */
+  private static final int SPARE_PLACES = 64;
 
   private final StreamLimits limits;
   private final Limiter streams;
@@ -42,8 +44,8 @@ final class StreamSlots {
   StreamSlots(StreamLimits limits, LongSupplier nanos) {
     turns = new ReplayTurns(nanos);
     this.limits = limits;
-    streams = new Limiter("open streams", limits.streams());
-    replays = new Limiter("replays", limits.replays());
+    streams = Limiter.ofReaders("open streams", limits.streams(), SPARE_PLACES);
+    replays = Limiter.ofReaders("replays", limits.replays(), SPARE_PLACES);
     filterBytes = new Limiter("bytes of watchlists and regions", limits.filterBytes());
   }
 
