@@ -27,8 +27,7 @@ import skytile.world.Scheduler;
  *   <li>when it was last <em>heard</em>, by any reply or heartbeat;
  *   <li>whether it is <em>silent</em>: a late answer prompted a ping, and it missed that too;
  *   <li>whether it is <em>slow</em>: it answers pings, but lately kept a call too long;
- *   <li>whether it <em>reads slowly</em>: it lately said so in answer to a ping, or was outrun in
- *       {@link Races};
+ *   <li>whether it <em>reads slowly</em>: it lately said so in answer to a ping;
  *   <li>whether it is <em>streaming</em>: it has just said that its disk gives all that it can, or
  *       its cores while this node is about as busy;
  *   <li>whether it is <em>narrow</em>: its replies lately waited for its link;
@@ -65,6 +64,7 @@ public final class PeerHealth {
   private final Map<Integer, Long> absentSinceNanos = new ConcurrentHashMap<>();
 
   private final Map<Integer, Long> streamingNanos = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> diskStreamingNanos = new ConcurrentHashMap<>();
   private volatile ReadTimes ownReads = new ReadTimes(() -> 0);
 
   PeerHealth(Scheduler loop, Peers peers, Network network) {
@@ -132,22 +132,6 @@ public final class PeerHealth {
   /** Notes that the node has failed a call that another might have answered. */
   public void wasSlow(int node) {
     slowSinceNanos.put(node, loop.nanoTime());
-  }
-
-  void wasOutrun(int node) {
-    slowReadsNanos.put(node, loop.nanoTime());
-  }
-
-  /** Asks the node. An asker that calls itself idle is told only of the disk. */
-  void unlessItsDiskStreams(int node, Runnable action) {
-    Futures.listen(
-        peers.call(node, new Peers.Ping(false, /* asksOfStreaming= */ true, 0), ANSWER),
-        isAtRest -> {
-          if (isAtRest) {
-            action.run();
-          }
-        },
-        _ -> {});
   }
 
   public boolean isSlow(int node) {
@@ -281,6 +265,28 @@ public final class PeerHealth {
     return said != null && !loop.hasPassed(LATE, said);
   }
 
+  boolean hasStreamed(int node) {
+    Long said = streamingNanos.get(node);
+    return said != null && !loop.hasPassed(SLOW, said);
+  }
+
+  boolean hasDiskStreamed(int node) {
+    Long said = diskStreamingNanos.get(node);
+    return said != null && !loop.hasPassed(ANSWER, said);
+  }
+
+  /** An asker that calls itself idle is not told of the node's cores. */
+  private void askOfDiskAlone(int node) {
+    Futures.listen(
+        peers.call(node, new Peers.Ping(false, /* asksOfStreaming= */ true, 0), ANSWER),
+        isAtRest -> {
+          if (!isAtRest) {
+            diskStreamingNanos.put(node, loop.nanoTime());
+          }
+        },
+        _ -> {});
+  }
+
   private void slowUntilDone(int node, CompletableFuture<?> call) {
     wasSlow(node);
     Futures.unlessDone(loop, LATE, call, () -> slowUntilDone(node, call));
@@ -304,6 +310,7 @@ public final class PeerHealth {
           isAtRest -> {
             if (!isAtRest) {
               streamingNanos.put(node, loop.nanoTime());
+              askOfDiskAlone(node);
             }
           },
           _ -> {});

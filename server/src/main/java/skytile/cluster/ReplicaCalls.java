@@ -27,8 +27,8 @@ import skytile.world.Unavailable;
  * Hedged requests: gets an answer for each shard from any one of its replicas, with one batch for
  * each node. When a node refuses, or is silent or slow, its shards are also asked of their next
  * replicas, and the first answer counts. Of a reply {@link ByShard}, only the refused shards are
- * asked again. A first choice whose calls are long is now and then tried in {@link Races}. Any
- * thread may use it.
+ * asked again. A first choice whose calls are long is tried in {@link Races}. Any thread may use
+ * it.
  *
  * <p>Of the replicas that seem well it asks this node, then those of its site, and then the others
  * by their {@link Distances}.
@@ -234,7 +234,8 @@ public final class ReplicaCalls {
     private CompletableFuture<List<R>> askNode(
         int node, List<Integer> shards, Map<Integer, Call> asked) {
       CompletableFuture<List<R>> result = new CompletableFuture<>();
-      CompletableFuture<R> call = peers.call(node, request.apply(shards), patience.limit());
+      Request<R> message = request.apply(shards);
+      CompletableFuture<R> call = peers.call(node, message, patience.limit());
       AtomicBoolean passedOver = new AtomicBoolean();
       Call own = new Call(shards, call);
       Runnable passOver =
@@ -267,7 +268,7 @@ public final class ReplicaCalls {
           });
       peers.health().watchRead(node, call, patience.slow(), passOver);
       if (asked.isEmpty()) {
-        peers.health().races().follow(node, call, result, passOver);
+        peers.health().races().follow(node, message.lane(), call, result, passOver);
       } else {
         Futures.whenDone(result, () -> call.cancel(false));
       }

@@ -9,11 +9,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.world.DirectLinks;
 import skytile.world.Futures;
 import skytile.world.ManualClock;
@@ -216,7 +220,60 @@ class ReplicaCallsTest {
     }
 
     assertThat(callsIn(600, replicas)).isLessThanOrEqualTo(asked[0]).isGreaterThan(500);
-    assertThat(asked[1]).isBetween(1, 15);
+    assertThat(asked[1]).isBetween(1, asked[0] / 12);
+  }
+
+  /** As on starved cores, its calls take any time, and some none. Five are open at once. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void soIsOneWhoseCallsVaryAndItHasItsWorkBackOnceItIsWell(int seed) {
+    Random random = new Random(seed);
+    ReplicaCalls replicas = replicas(0, 1);
+    int[] mostMillis = {1900};
+    int[] repeats = {0};
+    peers(0)
+        .handle(
+            Read.class,
+            read ->
+                answer(read, Duration.ofMillis(random.nextInt(1 + random.nextInt(mostMillis[0])))));
+    peers(1)
+        .handle(
+            Read.class,
+            read -> {
+              repeats[0]++;
+              return answer(read, Duration.ofMillis(random.nextInt(30)));
+            });
+    assertThat(callsIn(60, 5, replicas)).isGreaterThan(500);
+
+    mostMillis[0] = 30;
+    callsIn(1, 5, replicas);
+    repeats[0] = 0;
+    callsIn(10, 5, replicas);
+    assertThat(repeats[0]).isZero();
+  }
+
+  @Test
+  void noCallIsRepeatedWhileTheOtherOwnersTakeAsLong() {
+    List<Read> asked = new ArrayList<>();
+    for (int node : List.of(0, 1)) {
+      peers(node)
+          .handle(
+              Read.class,
+              read -> {
+                asked.add(read);
+                return answer(read, 1);
+              });
+    }
+    List<List<Integer>> holders = List.of(List.of(0, 1), List.of(1, 0));
+    ClusterMap map =
+        new ClusterMap(1, new Charter(10, 2, 2, 2), MEMBERS, List.of(0, 1, 2), holders, 0);
+    ReplicaCalls replicas = new ReplicaCalls(clock, asker, () -> Optional.of(map));
+    for (int second = 0; second < 100; second++) {
+      var _ = replicas.ask(map.allShards(), Read::new);
+      clock.advance(Duration.ofSeconds(1));
+    }
+
+    assertThat(asked).hasSize(200);
   }
 
   @Test
@@ -246,15 +303,23 @@ class ReplicaCallsTest {
     assertThat(callsIn(60, replicas)).as("calls in a minute").isGreaterThan(300);
   }
 
-  /** Each follows the answer to the one before. */
   private int callsIn(int seconds, ReplicaCalls replicas) {
+    return callsIn(seconds, 1, replicas);
+  }
+
+  /** Counts rounds of so many calls at once. Each follows the last answer of the one before. */
+  private int callsIn(int seconds, int atOnce, ReplicaCalls replicas) {
+    Supplier<CompletableFuture<?>> round =
+        () ->
+            Futures.all(
+                Stream.generate(() -> replicas.ask(List.of(0), Read::new)).limit(atOnce).toList());
     int calls = 0;
-    var open = replicas.ask(List.of(0), Read::new);
+    var open = round.get();
     for (int tenth = 0; tenth < 10 * seconds; tenth++) {
       clock.advance(Duration.ofMillis(100));
       if (open.isDone()) {
         calls++;
-        open = replicas.ask(List.of(0), Read::new);
+        open = round.get();
       }
     }
     return calls;
