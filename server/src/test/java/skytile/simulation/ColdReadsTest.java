@@ -114,6 +114,18 @@ class ColdReadsTest {
     assertThat(builders(VISITS + 3)).containsExactly(0);
   }
 
+  /** Were each node to read its own replica, the disks would read a cold field three times. */
+  @Test
+  void shortHistoriesThatAreColdAreStillReadOnlyByTheFirstReplica() {
+    for (int visit = 1; visit <= 3; visit++) {
+      save(VISITS + visit, 10);
+      site.timeline.rest(Duration.ofMinutes(2));
+    }
+    site.machines.forEach(it -> it.disk.keepCold());
+    assertThat(builders(VISITS + 3)).containsExactly(0, 1, 2);
+    assertThat(builds).allMatch(it -> site.first.firstReplica(it.shard()) == it.node());
+  }
+
   @Test
   void aColdFieldIsReadByEachShardsFirstReplica() {
     site.machines.forEach(it -> it.disk.keepCold());

@@ -245,21 +245,24 @@ class SharedMatchingTest {
         });
   }
 
+  /** On several sites, since each has its own timing, and a fix once held on only the first. */
   @ParameterizedTest
-  @ValueSource(ints = {100, 180, 250, 300})
-  void aNodeThatStuttersCostsUnderTwiceAsMuchAsOneThatFreezes(int stopMillis) {
-    long frozen = backlogMillis(Duration.ofMinutes(1));
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9})
+  void aNodeThatStuttersCostsUnderTwiceAsMuchAsOneThatFreezes(int site) {
+    long frozen = backlogMillis(site, Duration.ofMinutes(1));
 
     assertThat(frozen).as("a frozen owner is passed over").isBetween(400L, 1500L);
-    assertThat(backlogMillis(Duration.ofMillis(stopMillis)))
-        .as("with a stuttering owner")
-        .isLessThan(2 * frozen);
+    for (int stopMillis : new int[] {100, 180, 250, 300}) {
+      assertThat(backlogMillis(site, Duration.ofMillis(stopMillis)))
+          .as("with an owner that stops for %s ms", stopMillis)
+          .isLessThan(2 * frozen);
+    }
   }
 
   /** An owner that does not lead stops for so long after every 20 ms of work. */
-  private static long backlogMillis(Duration stop) {
+  private static long backlogMillis(int siteNumber, Duration stop) {
     return Backlog.of(
-        threeNodes(),
+        sites().filter(it -> it.machines.size() == 3).skip(siteNumber).findFirst().orElseThrow(),
         backlog -> {
           Site site = backlog.site;
           Machine owner = site.machines.get((backlog.leader().member.id() + 1) % 3);

@@ -77,7 +77,8 @@ class BlockSpoolTest {
     Given ahead = add(spool, 2, 50, 1500, false);
     passed = Stream.concat(passed.stream(), addMany(spool, 1, false).stream()).toList();
     assertThat(disk.list()).isEmpty();
-    assertThat(passed.subList(0, 110)).noneMatch(it -> read(it, 1));
+    // A sixteenth of the memory is for readers that go back a little, and one block may be over.
+    assertThat(passed.subList(0, 118)).noneMatch(it -> read(it, 1));
     assertThat(read(ahead, 1)).as("what is still wanted outlasts what was used since").isTrue();
 
     List<Given> awaited = addMany(spool, 3, false);
@@ -147,6 +148,19 @@ class BlockSpoolTest {
 
     assertThat(later.subList(0, 20)).allMatch(it -> read(it, 1));
     assertThat(first).allMatch(it -> it.block.isGone());
+  }
+
+  /** Only then do other streams wait for that reader. */
+  @Test
+  void aFullDiskIsReportedOnceABlockThatAReaderWillSoonWantIsLost() {
+    spareBytes = 0;
+    HistorySpool spool = spool(MEMORY_BYTES, 1 << 20);
+    addMany(spool, 1, false);
+    assertThat(files.hasJustRefused()).isFalse();
+
+    rearmost = 2;
+    addMany(spool, 2, false);
+    assertThat(files.hasJustRefused()).isTrue();
   }
 
   private HistorySpool spool(long memoryBytes, long heapBytes) {
