@@ -85,3 +85,16 @@ A reader who had written none of it read these changes of the commit "Spread a l
 | `ClientTest.afterAFailureItLeavesSooner` | as strict | The same parts and the same bound |
 | `LostNodeTest.itsReadersSpreadOverTheOthers` | as strict as the expected failure, and too weak for its name | 58 of 60 readers on one node would pass, and only `NodeOrder` by itself was held to an even spread. No node may now take over 45 |
 | `LostNodeTest.aNodeThatSaysNoOrNothingIsOvertaken` | sound | It lets 7 of 20 go astray, for starved machines. By calculation, a client that overtakes nobody passes once in 5,000 runs, and one that takes a no for a yes once in 8 |
+
+## Tests that changed with the rear
+
+Another reader judged these, after release 5.0.
+
+| test | verdict | why, and what was mended |
+| --- | --- | --- |
+| `ColdReadsTest`, short histories | as strict, with a gap | The design was reversed, and the test pins the new one as exactly. But nothing showed any more that short histories which are cold are read only once. A new case does |
+| `OwnerTest`, and the deleted `WalkedAlertsTest` | as strict | All that went checked the cache of walked alerts, which went too. Every row's joined bytes are still compared with the walk's |
+| `SpeculationTest` | as strict | The wait for the function moved from `Speculation` to its caller, and the test does the same. All orders of events are still tried. `DenseFieldTest` has the caller's new branch |
+| `BlockSpoolTest.onlyWhatALaterReaderWillWantIsWritten` | **weaker**, slightly | It let 10 of 120 passed blocks stay, where their share of the memory holds under two. It now lets two |
+| `BlockSpoolTest`, the stopped reader | **weaker** | Its check of `hasJustRefused` was turned from true to false, and no test was left that sees it true. A new case does |
+| `SharedMatchingTest`, the stutter | **weaker** than its claim | It ran on one site, and one of ten others was past its bound. It now runs on ten, with the same bound. The worst takes 1.66 times a frozen owner's time |

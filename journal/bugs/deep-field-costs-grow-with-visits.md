@@ -1,6 +1,6 @@
 # deep-field-costs-grow-with-visits
 
-**Open, and much smaller. Found by** an independent check of [deep fields](../deep-fields.md#steady-stars). After a start, the first exposure of a field with 6,000 visits and 3,000 steady stars took 12 s on three cores, and 49 s at `memory-mib=1024`.
+**Fixed, last by [poses in a file](#poses-in-a-file). Found by** an independent check of [deep fields](../deep-fields.md#steady-stars). After a start, the first exposure of a field with 6,000 visits and 3,000 steady stars took 12 s on three cores, and 49 s at `memory-mib=1024`.
 
 **Cause.** A star that every chip which held it detected has no upper limit. Showing that takes a test of each visit in which it fell between chips. The visits' maps did not fit the cache, so each star read them and made them again.
 
@@ -14,10 +14,10 @@ A search after a start then tests only the latest visits: in the test, under 10 
 The field in hand may borrow from the maps, up to half of the cache, and past that lists are dropped. Dropping them at their old share lost, since each batch of a stare would then have sorted its visits again from 90,000 on, or 12,000 at the least memory. By the test's ratio, that now starts past about 700,000, or 85,000.
 
 **What stays.** A node's cache holds 44,000 such ranges at the default memory.
-The first search that a node ever makes for an object, as after a load or a change of owner, still costs a test for each visit that missed it. A camera that no smooth warp fits to within 5 arcsec gets no poses. A node holds 130,000 at the default memory, or 80,000 with warps. Past either, the old cost returns.
+The first search that a node ever makes for an object, as after a load or a change of owner, still costs a test for each visit that missed it. A camera that no smooth warp fits to within 5 arcsec gets no poses. It then has the old cost.
 We did not bound that search. It must look at each such visit, unless something was stored beforehand. Stored poses would spare the reading but not the tests, and a first alert walks a history as long as the visits anyway, so they were not built.
 
-**Test.** `VisitListsTest`. `CoverageIndexTest.afterAStartSteadyStarsTogetherReadEachVisitAboutOnceAndWithMarksNoOldOne`. `GapFilesTest.aSteadyStarIsNotSearchedAgainAfterAStartUnlessTheHistoryIsAnother`. For a first search, `CoverageIndexTest.norForItsFirstAlertAfterAStart` is expected to fail.
+**Test.** `VisitListsTest`. `CoverageIndexTest.afterAStartSteadyStarsTogetherReadEachVisitAboutOnceAndWithMarksNoOldOne`. `GapFilesTest.aSteadyStarIsNotSearchedAgainAfterAStartUnlessTheHistoryIsAnother`.
 
 ## A camera that warps
 
@@ -35,9 +35,29 @@ The first now costs about twice what its histories cost anyway.
 
 **What lost.** These were argued through and not built. A wider tolerance rules out too little of a gap of 40 arcsec. A shift for each chip takes 400 bytes, and leaves the error within a chip.
 
-**Still open.** At the least memory the minute is broken. By arithmetic such a node holds 8,000 poses with warps, or 13,000 without, and one of 1024 MiB holds 19,000 or 30,000. We take that for the cause, but had no time to profile it.
-The next things to try are to let poses borrow the maps' memory, and to stop making maps and poses that are dropped before they are used.
+**What that left.** At the least memory the minute was broken. By arithmetic such a node holds 8,000 poses with warps, or 13,000 without, and one of 1024 MiB holds 19,000 or 30,000. We take that for the cause, but had no time to profile it.
 
 **Tests.** The seeded `ChipPatternTest.soDoesThatOfACameraThatIsSmoothlyBentByTensOfArcsec`. It still passed with the bound left out, since the corners' error hid that, so `WarpTest` checks the bound itself.
-For the least memory, `CoverageIndexTest.soDoTheyWithMoreVisitsThanThereIsRoomForPoses` is expected to fail. With room for half of the poses, ten stars read 3,000 visits about 6,000 times, and with room for all, 3,015 times.
-It is a small model of the supposed cause, without warps, and does not show that nothing else slowed the real node.
+
+## Poses in a file
+
+**Fix.** Once the poses' memory is full, they also go to an unnamed sparse file, in which an exposure's id gives its slot (`PoseFile`). A search that misses in memory reads 145 bytes there, and not the visit's chips. Each slot has its id and a checksum, so a failed, torn or damaged one only costs the old read.
+
+One node on four cores took 20,000 visits of such a camera, with 400 steady stars, and was started again. Each row is one run, of light alerts, whose bytes were the same in all.
+
+| build | `memory-mib` | the first exposure's wait, s | its core-seconds | the second's wait, s |
+| --- | --- | --- | --- | --- |
+| before | 512 | 27.9 | 90 | 3.3 |
+| after | 512 | 3.4 | 12 | 0.2 |
+| after | 4096 | 2.7 | 10 | 0.2 |
+
+So the supposed cause was the real one, and the least memory now does about as well as the default.
+
+**What lost.** These were counted and not built. Letting poses borrow the maps' memory moves the cliff by a factor of three, and packing them in half floats by two more. Poses that outlast the process would need their pattern and a digest of the history stored too.
+
+**Cost.** 145 bytes of disk for each pose, or a block of the file system where ids are far apart, and at most 640 MB. A node whose poses all fit opens no file.
+
+**What stays.** After a start, a node reads once each visit that missed a star whose search was not stored. That grows with the visits, as the star's history does: the 10 core-seconds above are for both. No search can read fewer, since any visit that it left unread might have had a chip on the star.
+
+**Tests.** `PoseFileTest`. `CoverageIndexTest.soDoTheyWithMoreVisitsThanThereIsRoomForPoses` was expected to fail. Its index now has a shelf, as a node's has, and it has a second case with a sixth of the memory. `ChipPatternTest` checks poses that were written and read back.
+`norForItsFirstAlertAfterAStart` allowed 200 reads to an index that had stored nothing and never seen a chip, for a star that over 400 visits had missed, which no right search can meet. `aFirstAlertReadsEachVisitThatMissedTheStarOnceAndFewOthers` replaces it, and allows 200 reads beyond those visits.

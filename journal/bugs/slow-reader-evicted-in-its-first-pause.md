@@ -1,6 +1,6 @@
 # A reader of 10 kB/s was evicted for those that never read
 
-**Found by** the check of [an earlier fix](slow-reader-evicted-as-stalled.md), which left it.
+`slow-reader-evicted-in-its-first-pause`. **Fixed, last by [spare places](#spare-places). Found by** the check of [an earlier fix](slow-reader-evicted-as-stalled.md), which left it.
 
 **How it showed.** Four readers at 10 kB/s had read for 30 s when 1,500 streams from 300 addresses came, which never read and returned when cut. In the next 80 s the four were cut over 60 times. After the fix they were never cut, and the flood about as often as before.
 
@@ -22,7 +22,7 @@ On a real node, 100 addresses that never read kept coming back for its 64 replay
 **Cost.** A reader that once paused, and then stops for good, keeps its place for up to a minute. A client that was evicted as stalled may be refused for as long on that node. Clients are still told apart only by address, so a reader has no shelter from others at its own.
 
 **Tests.** `HttpLimitsTest.aClientThatHasReadAfterAPauseIsNotStalledInPausesLikeIt`, and the seeded `LimiterTest.aSlowReaderGetsThroughItsFirstPauseAmongClientsThatKeepComingBack`.
-The second allows two evictions, so a second reader judged it weaker than `HttpLimitsTest.aClientThatReadsSteadilyIsNotStalledBeforeItsMachineFirstSaysSo`, which it was to replace. That one therefore stays, and is expected to fail: such a reader can still be evicted before its truce.
+The second allows two evictions, so a second reader judged it weaker than `HttpLimitsTest.aClientThatReadsSteadilyIsNotStalledBeforeItsMachineFirstSaysSo`, which it was to replace. That one therefore stayed, and was expected to fail: such a reader could still be evicted before its truce.
 
 ## A truce that never ended
 
@@ -42,4 +42,18 @@ We looked for anything in the sender's kernel that tells a reader of 10 kB/s fro
 So asking more often does not help: the reader's own kernel keeps the news back. Until then any rule must treat the two alike, and a full node that holds only such streams must either cut one or refuse the newcomer.
 The reader that is cut resumes and loses nothing, and the longest stalled already goes first. Refusing would let clients that never read, and reconnect every 13 s, keep out every prompt reader. So we left it as a limit.
 
-The new delivery does not change this. A stopped reader now holds little memory, but still one of a limited number of streams.
+## Spare places
+
+That proof leaves out a third choice: to serve both. A stalled stream holds little more than its position.
+
+**Fix.** A stream that has stalled for under a minute, and would be evicted for a stranger, gives up its place but goes on in one of 64 spare ones (`SparePlaces`). Once it reads again, it gets the next ordinary place that is free.
+When the spare places are full, the longest stalled is cut. A client with a truce displaces no such stream at all, so those that keep coming back cannot push a reader through them. No newcomer waits longer than before.
+
+REAL
+
+**Cost.** A node may have 64 streams and 64 replays more than its limits, and those may all be reading. A client that was cut as stalled may be refused for a minute, where it was 12 s the first time.
+
+**What stays.** A node is finite. A reader in its first pause is still cut once if 64 new clients are displaced after it, or if 64 slow readers already have the spare places. It also has no shelter from its own address, or with over 8 streams, or at the limit on the bytes of watchlists.
+
+**Tests.** `LimiterTest.withSparePlacesItIsNeverCutAndNoNewcomerWaitsForThoseThatNeverRead`, which allows no eviction, and the two after it.
+The expected failure asked that the reader never count as stalled, which the measurements above rule out unless a stopped one does not either. `HttpLimitsTest.aClientThatReadsSteadilyIsNotEvictedBeforeItsMachineFirstSaysSo` has the same reader and the same 40 reads. A newcomer asks for its place after each, and it must never be cut.
