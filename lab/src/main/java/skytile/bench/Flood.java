@@ -1,9 +1,6 @@
 package skytile.bench;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -13,35 +10,32 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
-import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLSocketFactory;
 import skytile.client.Endpoints;
-import skytile.client.Subscription.Body;
 import skytile.world.Niceness;
 
-/**
- * Clients that each repeat one request and read its answer, until they are closed. Each names
- * itself as a proxy would, so the node counts them apart.
- */
+/** Clients that each repeat one request and read its answer, until they are closed. */
 final class Flood implements AutoCloseable {
+  /** Ends a connection after a refusal whose status has been counted. */
+  static final class Refused extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+
   /** The status of a request that got none. */
   private static final int CUT = 0;
 
   private static final long PAUSE_AFTER_REFUSAL_MILLIS = 200;
 
-  private final FloodRequests.Kind kind;
-  private final URI node;
-  private final SSLSocketFactory tls;
+  private final Flooder kind;
+  private final Flooder.Target target;
   private final Map<Integer, Long> statuses = new ConcurrentHashMap<>();
   private final LongAdder bytes = new LongAdder();
   private final long startNanos = System.nanoTime();
   private final CompletableFuture<Double> firstAnswer = new CompletableFuture<>();
   private final List<Thread> clients;
 
-  Flood(FloodRequests.Kind kind, int count, Endpoints cluster, URI node) {
+  Flood(Flooder kind, int count, Endpoints cluster, URI node) {
     this.kind = kind;
-    this.node = node;
-    tls = cluster.tls().getSocketFactory();
+    target = new Flooder.Target(node, cluster.tls().getSocketFactory(), this::count, bytes::add);
     // An interrupt closes a virtual thread's socket.
     clients =
         IntStream.range(0, count)
@@ -65,10 +59,9 @@ final class Flood implements AutoCloseable {
 
   private void repeat(int client) {
     Niceness.QUERIES.applyToThisThread(); // The timed clients share this machine.
-    byte[] buffer = new byte[128 << 10];
     try {
       while (!Thread.interrupted()) {
-        if (!ask(client, buffer)) {
+        if (!ask(client)) {
           Thread.sleep(PAUSE_AFTER_REFUSAL_MILLIS);
         }
       }
@@ -77,43 +70,21 @@ final class Flood implements AutoCloseable {
     }
   }
 
-  private boolean ask(int client, byte[] buffer) {
+  private boolean ask(int client) {
     try {
-      var request =
-          (HttpURLConnection)
-              URI.create(node + kind.target().apply(client)).toURL().openConnection();
-      if (request instanceof HttpsURLConnection secured) {
-        secured.setSSLSocketFactory(tls);
-      }
-      request.setRequestProperty("Accept", kind.accept());
-      request.setRequestProperty(
-          "X-Forwarded-For", "198.18.%s.%s".formatted(client / 256, client % 256));
-      if (kind.body().isPresent()) {
-        send(kind.body().get(), request);
-      }
-      int status = request.getResponseCode();
-      statuses.merge(status, 1L, Long::sum);
-      if (status < 400) {
-        firstAnswer.complete((System.nanoTime() - startNanos) / 1e9);
-      }
-      try (InputStream in = status < 400 ? request.getInputStream() : request.getErrorStream()) {
-        for (int count; in != null && (count = in.read(buffer)) >= 0; ) {
-          bytes.add(count);
-        }
-      }
-      return status < 400;
+      return kind.ask(client, target);
+    } catch (Refused _) {
+      return false;
     } catch (IOException _) {
       statuses.merge(CUT, 1L, Long::sum);
       return false;
     }
   }
 
-  private static void send(Body body, HttpURLConnection request) throws IOException {
-    request.setDoOutput(true);
-    request.setRequestProperty("Content-Type", body.contentType());
-    request.setFixedLengthStreamingMode(body.bytes().length);
-    try (OutputStream out = request.getOutputStream()) {
-      out.write(body.bytes());
+  private void count(int status) {
+    statuses.merge(status, 1L, Long::sum);
+    if (status < 400) {
+      firstAnswer.complete((System.nanoTime() - startNanos) / 1e9);
     }
   }
 

@@ -44,13 +44,16 @@ public final class FloodBench {
 
   private final FloodOptions options;
   private final Client client;
+  private final FloodFixtures.Operator operator;
   private final PrintWriter out;
   private final Bench.Past past;
   private long last;
   private int node;
   private boolean isRight = true;
 
-  public FloodBench(FloodOptions options, Client client, PrintWriter out) {
+  public FloodBench(
+      FloodOptions options, Client client, FloodFixtures.Operator operator, PrintWriter out) {
+    this.operator = operator;
     this.options = options;
     this.client = client;
     this.out = out;
@@ -92,7 +95,7 @@ public final class FloodBench {
     for (String name : names) {
       for (int clients : options.clients) {
         Times usual = medians(play(options.exposures));
-        FloodRequests.Kind kind = Objects.requireNonNull(requests.kinds.get(name)).apply(last);
+        Flooder kind = Objects.requireNonNull(requests.kinds.get(name)).apply(last);
         double share =
             kind.isLive() ? (clients + 1) * linkSeconds * usual.bytes() / first.bytes() : 0;
         misses += time(name, kind, clients, usual, share) ? 0 : 1;
@@ -116,13 +119,12 @@ public final class FloodBench {
         object = alert.required("objectId").asLong();
       }
     }
-    return new FloodRequests(
-        field, object, (int) (Watchlist.MAX_POSITIONS * Math.min(1, options.scale)));
+    int rows = (int) (Watchlist.MAX_POSITIONS * Math.min(1, options.scale));
+    return new FloodRequests(field, object, rows, new FloodFixtures(operator, field, rows / 5));
   }
 
   /** Prints one line, of multiples of the usual times, and says whether those met the targets. */
-  private boolean time(
-      String name, FloodRequests.Kind kind, int clients, Times usual, double shareSeconds)
+  private boolean time(String name, Flooder kind, int clients, Times usual, double shareSeconds)
       throws InterruptedException, ExecutionException {
     URI target = client.endpoints().nodes().get(node);
     long startNanos = System.nanoTime();

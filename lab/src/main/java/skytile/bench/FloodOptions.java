@@ -32,6 +32,7 @@ public final class FloodOptions {
       names = "--scale",
       paramLabel = "FACTOR",
       description =
-          "Multiplies the detections and objects of the ordinary field, and the watchlists.")
+          "Multiplies the detections and objects of the ordinary field, the watchlists and the"
+              + " catalogs.")
   double scale = 1;
 }

@@ -5,32 +5,27 @@ import static java.util.stream.Collectors.joining;
 
 import java.net.URLEncoder;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import skytile.bench.KafkaFlooder.Use;
 import skytile.client.Subscription.Body;
 import skytile.exposure.Exposure;
 
 /** The heaviest legal use that we know of each public route. */
 final class FloodRequests {
-  /**
-   * What a flood's clients repeat.
-   *
-   * @param target of each client, by its number
-   * @param isLive whether it takes each new exposure, and so has a claim to a share of the link
-   */
-  record Kind(IntFunction<String> target, String accept, Optional<Body> body, boolean isLive) {}
-
   private static final String AVRO = "application/avro";
   private static final String JSON_LINES = "application/x-ndjson";
   private static final String ARROW = "application/vnd.apache.arrow.stream";
   private static final String ANY = "*/*";
 
   /** By name. Each is made for the last exposure that is published. */
-  final Map<String, LongFunction<Kind>> kinds = new LinkedHashMap<>();
+  final Map<String, LongFunction<Flooder>> kinds = new LinkedHashMap<>();
 
   /**
    * Aims them at one field.
@@ -38,7 +33,7 @@ final class FloodRequests {
    * @param object one with a long history
    * @param rows of the longest watchlists
    */
-  FloodRequests(Exposure field, long object, int rows) {
+  FloodRequests(Exposure field, long object, int rows, FloodFixtures fixtures) {
     String live = "/v1/alerts?";
     kinds.put("live", _ -> live(_ -> live, AVRO));
     kinds.put("live-json", _ -> live(_ -> live + "history=false", JSON_LINES));
@@ -88,18 +83,55 @@ final class FloodRequests {
         last -> get(n -> "/v1/feed/slices?of=rows&after=" + (last - 1 - n % 3), ANY));
     kinds.put(
         "feed-copy", last -> get(_ -> "/v1/feed/curves/0?from=0&size=32768&asOf=" + last, ANY));
+    addThoseOfCatalogs(field, fixtures);
+    addThoseOfKafka(fixtures);
   }
 
-  private static Kind get(IntFunction<String> target, String accept) {
-    return new Kind(target, accept, Optional.empty(), false);
+  /** Each client has another distance, so that none shares its search. */
+  private void addThoseOfCatalogs(Exposure field, FloodFixtures fixtures) {
+    String live = "/v1/alerts?history=false&";
+    kinds.put(
+        "live-near", _ -> live(near(fixtures.wideCatalog(), live + "matches=true&"), JSON_LINES));
+    kinds.put("live-piled", _ -> live(near(fixtures.piledCatalog(), live), AVRO));
+    kinds.put(
+        "replay-near",
+        _ -> get(near(fixtures.wideCatalog(), replay(0, field.id()) + "&matches=true&"), ARROW));
+    kinds.put(
+        "objects-near", _ -> get(near(fixtures.wideCatalog(), "/v1/objects?format=csv&"), ANY));
+    kinds.put(
+        "lists",
+        _ -> {
+          var _ = List.of(fixtures.wideCatalog(), fixtures.wideTopic());
+          return get(n -> n % 2 == 0 ? "/v1/catalogs" : "/v1/topics", ANY);
+        });
   }
 
-  private static Kind live(IntFunction<String> target, String accept) {
-    return new Kind(target, accept, Optional.empty(), true);
+  private void addThoseOfKafka(FloodFixtures fixtures) {
+    kinds.put("kafka-live", _ -> new KafkaFlooder(Use.LIVE, "alerts", 8));
+    kinds.put("kafka-seeks", _ -> new KafkaFlooder(Use.SEEKS, "alerts", 8));
+    for (Use use : Use.values()) {
+      kinds.put(
+          "wide-" + use.name().toLowerCase(Locale.ROOT),
+          _ -> new KafkaFlooder(use, fixtures.wideTopic(), FloodFixtures.MOST_PARTITIONS));
+    }
   }
 
-  private static Kind post(String target, Body body, boolean isLive) {
-    return new Kind(_ -> target, ANY, Optional.of(body), isLive);
+  /** The furthest that is not costly, with a condition on the nearest row. */
+  private static IntFunction<String> near(String catalog, String start) {
+    return n ->
+        start + "where=" + encoded("near(%s, %s) AND %1$s.c0 > 0".formatted(catalog, 4096 - n));
+  }
+
+  private static Flooder get(IntFunction<String> target, String accept) {
+    return new HttpFlooder(target, accept, Optional.empty(), false);
+  }
+
+  private static Flooder live(IntFunction<String> target, String accept) {
+    return new HttpFlooder(target, accept, Optional.empty(), true);
+  }
+
+  private static Flooder post(String target, Body body, boolean isLive) {
+    return new HttpFlooder(_ -> target, ANY, Optional.of(body), isLive);
   }
 
   /** Each client starts elsewhere, and ends with the past, so that it never becomes live. */

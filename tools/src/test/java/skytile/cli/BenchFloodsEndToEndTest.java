@@ -15,7 +15,8 @@ class BenchFloodsEndToEndTest {
     try (var _ = TestCluster.start(dir, 1)) {
       String command = "bench-floods --scale 0.002 --clients 2 --exposures 1 --lead 0.2";
       assertThat(CommandRun.of(command, dir).succeeds())
-          .contains("live-json", "feed-copy", "{200=", "check: all right");
+          .contains(
+              "live-json", "feed-copy", "live-near", "wide-commits", "{200=", "check: all right");
     }
   }
 }
