@@ -41,12 +41,6 @@ public final class LinkTrials {
    * to the other, it gives the most that either took. It is empty without two peers that can tell.
    */
   public CompletableFuture<Optional<Integer>> shortfall(ClusterMap map, int bytes) {
-    if (others(map).isEmpty()) {
-      // With nobody to compare, a full path counts as this node's. A cut loses nothing.
-      CompletableFuture<Optional<Integer>> verdict = new CompletableFuture<>();
-      loop.schedule(TIME, () -> verdict.complete(Optional.of(0)));
-      return verdict;
-    }
     return shortfall(others(map), bytes, peer -> to(peer, bytes));
   }
 
