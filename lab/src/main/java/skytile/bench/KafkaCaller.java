@@ -42,8 +42,9 @@ final class KafkaCaller implements AutoCloseable {
   <T extends AbstractResponse> T call(AbstractRequest request, Class<T> type) throws IOException {
     RequestHeader header = new RequestHeader(request.apiKey(), request.version(), "flood", calls++);
     ByteBuffer body = request.serializeWithHeader(header);
-    ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + body.remaining());
-    socket.getOutputStream().write(frame.putInt(body.remaining()).put(body).array());
+    byte[] frame = new byte[Integer.BYTES + body.remaining()];
+    ByteBuffer.wrap(frame).putInt(body.remaining()).put(body);
+    socket.getOutputStream().write(frame);
     DataInputStream in = new DataInputStream(socket.getInputStream());
     byte[] bytes = new byte[in.readInt()];
     in.readFully(bytes);

@@ -214,7 +214,7 @@ class ReplicaCallsTest {
               Read.class,
               read -> {
                 asked[node]++;
-                long toEvent = 1000 - Math.floorMod(clock.nanoTime() / 1_000_000, 1000) - node;
+                long toEvent = 1000L - Math.floorMod(clock.nanoTime() / 1_000_000, 1000) - node;
                 return answer(read, Duration.ofMillis(millis > 0 ? millis : toEvent));
               });
     }

@@ -72,7 +72,7 @@ final class PoseFile implements PoseShelf {
 
   private static int checksum(ByteBuffer slot) {
     CRC32C sum = new CRC32C();
-    sum.update(slot.array(), 0, CHECKED_BYTES);
+    sum.update(slot.slice(0, CHECKED_BYTES));
     return (int) sum.getValue();
   }
 }
