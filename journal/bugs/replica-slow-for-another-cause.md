@@ -30,7 +30,7 @@ The fear that had kept races out was that a sound owner which is merely busy wou
 | no races | 7.2, 7.3, 7.8 |
 | race any node that keeps this one waiting | 8.2, 9.4 |
 | only one that does so three times as much as the median of the others | 7.2, 7.4, 7.7, 8.9 |
-| **and a busy owner only once it is 8 s over its allowance, not 1** | BACKLOG |
+| **and a busy owner only once it is 8 s over its allowance, not 1** | 7.7 |
 
 **Cost.** Each raced call waits 50 ms, which is the 1.2 s of the 24 calls above, and the slow node still begins it. A sound node that stands out has a call or a few repeated after 2, 4, 8 s and so on, up to a minute. A sick owner that seems busy still delays its first 11 s of calls.
 A replica that is under three times as slow as the next is kept.

@@ -49,3 +49,22 @@ As grounds for a cut they would catch only the quiet case, and need a public rou
 A lone node has no other node to send a reader to, so no cut could bring its alerts sooner. A mirror does not know whether its readers can reach another.
 
 The new delivery does not change this: a reader's position says how late it is, and not whose link is slow.
+
+## A third reader's attempt, built
+
+The expected failure asks that a node without peers cut the readers whose path is full. The commit "Let a node without peers cut the readers whose path is full" does so, and the next one removes it.
+
+A real mirror served a reader that only resumes after a cut. Eight exposures of 15,000 rows came 6 s apart, and their JSON took 9 s each at 8 Mbit/s. Each row is one run of 70 s.
+
+| what is narrow | the reader knows | the reader's waits, s | the same with the cut | cuts |
+| --- | --- | --- | --- | --- |
+| the mirror's link | a node too | 13, 17, 20, 24, 28, 31 | 15, 18, 16, 11, 5, 1, 0, 1 | 1 |
+| the reader's own line | a node too | 14, 17, 21, 25, 28, 32 | 17, 22, 26, 30, 34, 38 | 3 |
+| the mirror's link | only the mirror | as in the first row | 16, 20, 38 | 2 |
+
+So the cut cures the first case. But it cuts a reader on a narrow line again and again, which ends a program that does not resume, and breaks the promise to slow readers. And it halved the alerts that the third reader got, since it was also refused for a while.
+
+The mirror cannot cut only in the first case. Its kernel saw the same in the first two: a round trip of 45 ms, a window of 37 packets, and 7.6 or 7.7 Mbit/s delivered. The first and third differ only in what the reader knows, and a plain reader does not say.
+Only the reader can decide, as ours do. **This stays open.**
+
+Not built: with one peer, a node could cut once that peer sends it more than it can send back. But a slow inward link of the peer looks the same, and the reader would then be sent to the worse node.

@@ -49,7 +49,7 @@ That proof leaves out a third choice: to serve both. A stalled stream holds litt
 **Fix.** A stream that has stalled for under a minute, and would be evicted for a stranger, gives up its place but goes on in one of 64 spare ones (`SparePlaces`). Once it reads again, it gets the next ordinary place that is free.
 When the spare places are full, the longest stalled is cut. A client with a truce displaces no such stream at all, so those that keep coming back cannot push a reader through them. No newcomer waits longer than before.
 
-REAL
+On a real node, four readers of 10 kB/s came together with 100 addresses that never read and kept coming back, for its 64 replays. In one run of 45 s each, one reader and 84 of the flood were cut before the fix, and nobody after it. Three prompt newcomers got in at once in both.
 
 **Cost.** A node may have 64 streams and 64 replays more than its limits, and those may all be reading. A client that was cut as stalled may be refused for a minute, where it was 12 s the first time.
 
