@@ -6,13 +6,16 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import skytile.limit.FairPool;
 import skytile.world.Scheduler;
+import skytile.world.SharedPool;
 import skytile.world.World;
 
 /** One run of a node's process, from its start until it is killed: its threads and its clock. */
 final class Life implements Scheduler {
   private final Timeline timeline;
   private final Queue<Runnable> ready = new ArrayDeque<>();
+  private SharedPool senders = pool(MILLI)::execute;
   private long clockOffset;
   private long wallOffsetMillis;
   private long extraDiskNanos;
@@ -43,9 +46,30 @@ final class Life implements Scheduler {
         this::inBackground,
         this::deliver,
         this::query,
-        pool(MILLI)::execute,
+        new SharedPool() {
+          @Override
+          public void execute(Runnable task) {
+            senders.execute(task);
+          }
+
+          @Override
+          public Executor shareOf(Object client) {
+            return task -> senders.shareOf(client).execute(task);
+          }
+        },
         pool(MILLI)::execute,
         timeline.random.split());
+  }
+
+  /** From now on clients take turns at one sender's thread, on which each task takes so long. */
+  void shareOneSender(long taskNanos) {
+    long[] freeNanos = {nanoTime()};
+    Executor thread =
+        task -> {
+          freeNanos[0] = Math.max(freeNanos[0], nanoTime()) + taskNanos;
+          schedule(Duration.ofNanos(freeNanos[0] - nanoTime()), task);
+        };
+    senders = new FairPool(thread, this::nanoTime);
   }
 
   boolean isRunning() {

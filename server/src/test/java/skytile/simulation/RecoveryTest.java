@@ -3,13 +3,20 @@ package skytile.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.limit.Holder;
+import skytile.owner.StreamPart;
+import skytile.publish.range.Selection;
+import skytile.publish.range.Selection.Bounds;
+import skytile.world.Futures;
 
 /**
  * A node that could keep up must recover, so being late must not make a row dearer. And what it
@@ -124,6 +131,41 @@ class RecoveryTest extends TimedDelivery {
     // Building takes 3 s. A stranger who held them would make that minutes.
     assertThat(Duration.ofNanos(node.life.nanoTime() - startNanos))
         .isLessThan(Duration.ofSeconds(8));
+  }
+
+  /** The node is fair to clients, so each of this one's streams gets next to nothing. */
+  @Test
+  void aClientsOtherStreamsDoNotSlowTheOneThatOthersWaitFor() {
+    sharesSenders = true;
+    begin(1, 0.01, 1_000_000_000);
+    node.life.shareOneSender(Timeline.MILLI);
+    wholes.getFirst().sendNanos = 1;
+    long calmNanos = timeOfABacklog();
+    IntStream.range(0, 200).forEach(_ -> rereadForEver(wholes.getFirst().client));
+    play(1);
+
+    // Their chunks take turns of their own, which costs 2.6 times. In one queue with them it is 8.
+    assertThat(timeOfABacklog() / (double) calmNanos).as("times calm").isLessThan(4);
+  }
+
+  private long timeOfABacklog() {
+    long startNanos = node.life.nanoTime();
+    IntStream.range(0, 10).forEach(_ -> save());
+    site.timeline.runUntil(() -> lagOf(filters) == 0, Duration.ofMinutes(5));
+    return node.life.nanoTime() - startNanos;
+  }
+
+  private void rereadForEver(Holder client) {
+    long had = last - lagOf(wholes);
+    var selection =
+        new Selection(Bounds.between(had, had), StreamPart.WHOLE, Optional.empty(), false);
+    site.insist(
+        _ -> node.services.streams().open(selection, client),
+        opened -> {
+          Taker taker = new Taker(new ArrayList<>());
+          Futures.whenDone(opened.closed(), () -> rereadForEver(client));
+          opened.deliverTo(taker, opened.newExecutor(() -> false, taker::failed));
+        });
   }
 
   /** Its alerts lie in no block, so waiting for it would save nothing. */

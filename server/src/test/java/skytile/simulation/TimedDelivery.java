@@ -63,6 +63,9 @@ abstract class TimedDelivery {
 
   int fields = 4;
 
+  /** Whether readers take their steps in their clients' shares of the senders. */
+  boolean sharesSenders;
+
   /** By how much the exposures' ids rise. */
   long idStep = 1;
 
@@ -113,7 +116,9 @@ abstract class TimedDelivery {
                   to.services.streams().open(selection, client),
                   opened -> {
                     stream = opened;
-                    opened.deliverTo(this, to.life);
+                    opened.deliverTo(
+                        this,
+                        sharesSenders ? opened.newExecutor(() -> false, this::failed) : to.life);
                   },
                   _ -> site.timeline.after(Timeline.SECOND, () -> connect(to))));
     }

@@ -53,6 +53,9 @@ public final class OpenStream {
   private volatile long completeThrough;
   private volatile @Nullable Cursor cursor;
 
+  private final Origin shareWhileAwaited;
+  private volatile boolean mayBeAwaited;
+
   /** Whether it took many rows of its last sheet. */
   private volatile boolean isBulk;
 
@@ -81,6 +84,7 @@ public final class OpenStream {
     slot = streams.slots().enter(selection, lag.startsAsReplay(), client);
     Futures.whenDone(closed, slot::leave);
     slot.offerTurns(this::isPastItsFirstExposure, () -> streams.loop().execute(this::close));
+    shareWhileAwaited = new Origin("live at " + origin().address(), origin().forwardedFor());
     screen =
         named.filter(_ -> !isLive()).flatMap(it -> streams.screens().use(it, start, isReplay()));
     screen.ifPresent(use -> whenStopped(use::end));
@@ -127,7 +131,7 @@ public final class OpenStream {
         task ->
             streams
                 .senders(isLive() && !isCostly.getAsBoolean())
-                .shareOf(origin(), weight())
+                .shareOf(share(), weight())
                 .execute(task),
         onFailure);
   }
@@ -163,6 +167,18 @@ public final class OpenStream {
 
   public Origin origin() {
     return slot.origin();
+  }
+
+  /**
+   * In whose share it waits for threads and reads. One that may be the {@link Rear} is served apart
+   * from its client's other streams, or everybody would wait behind those.
+   */
+  Origin share() {
+    return mayBeAwaited ? shareWhileAwaited : origin();
+  }
+
+  void setAwaited(boolean mayBe) {
+    mayBeAwaited = mayBe;
   }
 
   /**
@@ -314,7 +330,7 @@ public final class OpenStream {
   }
 
   ReadQueue.Position placeAt(StreamPoint position) {
-    return new ReadQueue.Position(origin(), isReplay(), position.exposureId(), 0);
+    return new ReadQueue.Position(share(), isReplay(), position.exposureId(), 0);
   }
 
   public boolean isLive() {

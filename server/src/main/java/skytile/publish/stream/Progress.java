@@ -121,6 +121,11 @@ final class Progress implements Rear.Member {
   }
 
   @Override
+  public void setAwaited(boolean mayBe) {
+    stream.setAwaited(mayBe);
+  }
+
+  @Override
   public void wake() {
     finder.wake();
   }

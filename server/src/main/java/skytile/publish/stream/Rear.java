@@ -76,6 +76,9 @@ final class Rear {
     /** Whether, when it last became prompt, a wait of the others could have let it catch up. */
     boolean wasNear();
 
+    /** Hears whether others may have to wait for it. */
+    void setAwaited(boolean mayBe);
+
     /** The horizon has come to where it was held. */
     void wake();
   }
@@ -270,14 +273,19 @@ final class Rear {
       if (!held.isEmpty() && placed.isStalledSince(hindmost)) {
         wastedNanos += foundNanos - sinceNanos;
       }
-      if (placed.isPrompt() && placed.at.compareTo(position) >= 0) {
+      boolean isAlong = placed.isPrompt() && placed.at.compareTo(position) >= 0;
+      boolean isCatchingUp =
+          placed.isPrompt()
+              && !isAlong
+              && member.goesOnTo(position.exposureId())
+              && !rereads(placed);
+      if (isAlong) {
         along.add(placed);
-      } else if (placed.isPrompt() && member.goesOnTo(position.exposureId()) && !rereads(placed)) {
-        if (member.wasNear()) {
-          behind.add(placed);
-        }
-        isStillAwaited |= member.equals(awaited);
+      } else if (isCatchingUp && member.wasNear()) {
+        behind.add(placed);
       }
+      isStillAwaited |= isCatchingUp && member.equals(awaited);
+      member.setAwaited(isAlong || (isCatchingUp && member.equals(awaited)));
     }
     Placed found = along.hindmost();
     Placed before = hindmost;

@@ -198,7 +198,7 @@ final class RowFinder implements Interest {
 
   @Override
   public Sheets.Asker asker(Requester requester) {
-    return new Sheets.Asker(requester, stream.origin(), stream.isLive(), stream.isReplay());
+    return new Sheets.Asker(requester, stream.share(), stream.isLive(), stream.isReplay());
   }
 
   @Override

@@ -108,6 +108,9 @@ class RearTest {
     }
 
     @Override
+    public void setAwaited(boolean mayBe) {}
+
+    @Override
     public void wake() {
       isHeld = false;
     }
