@@ -14,6 +14,9 @@ final class Definition {
   /** Stands for a unit that was read, and is held against the column's by its value. */
   static final String READ_UNIT = "njy";
 
+  /** No sentence is longer. Without a bound, the time would grow with the square of a text. */
+  private static final int MAX_WORDS = 100;
+
   private static final String OF_A_PLACE = "centroid|position|coord(inate)?|cent(er|re)|angle";
 
   /** A column's names, and the nouns that it may be said to be. */
@@ -98,10 +101,10 @@ final class Definition {
 
   /** The first word that gives the quantity a unit or a meaning that is not known. */
   static Optional<String> oddWord(List<String> words, Field quantity) {
-    Definition clause = new Definition(words, quantity);
-    return IntStream.range(0, words.size())
+    List<String> first = words.stream().limit(MAX_WORDS).map(Row::shortened).toList();
+    Definition clause = new Definition(first, quantity);
+    return IntStream.range(0, first.size())
         .filter(clause::beginsASubject)
-        .limit(4)
         .mapToObj(clause::ofSubject)
         .flatMap(Optional::stream)
         .findFirst()

@@ -437,6 +437,15 @@ class SurveyUnitsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"to ", "is the flux and ", "zp"})
+  void anEndlessSentenceIsJudgedLikeAnyOther(String words) {
+    String remark = "# flux " + words.repeat(100_000 / words.length()) + "\u00e9\n";
+    assertThat(catchThrowable(() -> read(remark + BARE, survey(USUAL))))
+        .satisfiesAnyOf(
+            it -> assertThat(it).isNull(), it -> assertThat(it).isInstanceOf(BadInput.class));
+  }
+
   @Test
   @KnownBug(value = "plain-contradictions-still-pass", fails = "remarks that are passed over")
   void aRemarkThatRedefinesAColumnInPassingIsRefusedUnderAStatement() {
