@@ -206,7 +206,7 @@ class HttpLimitsTest {
     }
     assertThat(admitted).isPositive();
     readUntilActive(client, caller);
-    assertThat(caller.isConnected()).isTrue();
+    assertThat(caller.connection().isActive()).isTrue();
   }
 
   private RawClient readerOfAnEndlessWrite() throws Exception {
