@@ -72,8 +72,7 @@ Replacing the token in mid-exposure lost nothing, but showed a hang: the open re
 ## What is left
 
 - Two watchers whose earliest chips differ by under a second send different times. The smaller group now holds the deadline, where it used to be lost. The manual asks for the line `mjd` there.
-- A watcher that has only the coverage reads it under today's `units`, also for a resend. If those have changed its depths since, the resend does not add up and waits.
 - A watcher that has never reached this cluster is unknown to it. That includes one that stays cut off through a restore or a promotion.
 - Two machines with one host name and one path count as one watcher once either has been away for 15 s.
 - A share's client may cache a folder's times, and then hides new files from any look.
-- A watcher notices new `units` within 2 s, and always before a deadline. If other senders complete the exposure sooner than that, its chips keep the earlier units.
+- Chips that a plain `ingest` has sent keep the units under which it read them, if others are stated while they wait. [A watcher's no longer do](bugs/watchers-chips-keep-earlier-units.md).

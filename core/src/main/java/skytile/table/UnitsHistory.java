@@ -19,6 +19,11 @@ public record UnitsHistory(String stated, List<String> earlier) {
         Stream.concat(Stream.of(stated), earlier.stream()).filter(it -> !it.equals(text)).toList());
   }
 
+  /** Tells those of a new exposure from any others that the survey may state. */
+  public String mark() {
+    return Integer.toHexString(stated.hashCode());
+  }
+
   /** The mapping for a new exposure. */
   public Mapping applyTo(Mapping mapping) {
     return applyTo(mapping, false);

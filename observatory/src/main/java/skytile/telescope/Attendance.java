@@ -21,6 +21,7 @@ import skytile.client.Reply;
 import skytile.client.Upload;
 import skytile.exposure.Band;
 import skytile.table.ExposureStamp;
+import skytile.table.UnitsHistory;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
@@ -86,8 +87,12 @@ final class Attendance implements AutoCloseable {
     }
   }
 
-  /** Marks a request as all that the watcher has, in place of any before it. */
-  Upload offer(Upload chips, Client to) throws InterruptedException {
+  /**
+   * Marks a request as all that the watcher has, in place of any before it.
+   *
+   * @param units under which its files were read
+   */
+  Upload offer(Upload chips, UnitsHistory units, Client to) throws InterruptedException {
     if (replyTo(to).isEmpty()) {
       tell(to);
     }
@@ -98,7 +103,7 @@ final class Attendance implements AutoCloseable {
       return chips;
     }
     say(new Word(word.offer + 1, Optional.of(chips.exposureId())));
-    return chips.with("offer", run + "," + word.offer);
+    return chips.with("offer", run + "," + word.offer).with("readUnder", units.mark());
   }
 
   /** Whether this is still the watcher's offer. A cluster of release 5.0 knows of none. */

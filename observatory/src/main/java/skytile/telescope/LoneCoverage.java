@@ -96,7 +96,8 @@ final class LoneCoverage implements AutoCloseable {
               .ofChips(UploadReader.COVERAGE)
               .with("partialCoverage", settings.has(Option.PARTIAL_COVERAGE))
               .with("jump", settings.has(Option.JUMP));
-      Upload upload = attendance.offer(receipts.attach(alone, own.getFirst().previous()), client);
+      Upload upload =
+          attendance.offer(receipts.attach(alone, own.getFirst().previous()), now.units, client);
       FutureTask<Outcome> outcome = new FutureTask<>(() -> client.save(upload, PATIENCE));
       Thread.ofVirtual().name("coverage").start(outcome);
       open = Optional.of(new Request(own, mapping, upload, outcome));

@@ -297,7 +297,8 @@ final class WatchedExposures {
       return;
     }
     Client client = to.client().orElseThrow();
-    Upload upload = attendance.offer(sender.uploadOf(delivery.staged(), step), client);
+    Upload upload =
+        attendance.offer(sender.uploadOf(delivery.staged(), step), to.columns().units(), client);
     FutureTask<Outcome> outcome = new FutureTask<>(() -> client.save(upload, PATIENCE_FOR_CHIPS));
     Thread.ofVirtual().name("chips").start(outcome);
     open.ifPresent(before -> before.outcome.cancel(true));

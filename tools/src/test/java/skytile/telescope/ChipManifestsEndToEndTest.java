@@ -543,6 +543,20 @@ class ChipManifestsEndToEndTest {
   }
 
   @Test
+  void chipsThatWereReadUnderEarlierUnitsJoinNoOthersUntilTheyAreReadAgain() throws Exception {
+    succeeds("camera", "--chips=0-3", "--dir", home);
+    finish(1, 0);
+    watchUntilItSays("chip 0 is sent");
+    succeeds("units", "flux=uJy", "--dir", home);
+    CompletableFuture<Outcome> others = sendElsewhere(1, Optional.empty(), 1, 2, 3);
+    Await.until("it has waited", () -> hasWaited(1, 3));
+    assertThat(client.exposures(1)).isEmpty();
+
+    watchUntil("it is saved", others::isDone);
+    assertThat(client.exposures(1)).containsExactly(saved(1, 4));
+  }
+
+  @Test
   void aPartsCoverageIsHeldOnlyAgainstTheChipsThatItNames() throws Exception {
     succeeds("camera", "--chips=0-3", "--deadline=600", "--dir", home);
     write(inbox, "e1-coverage.csv", coverageOf(3).replace("\n3,", "\n0,"));

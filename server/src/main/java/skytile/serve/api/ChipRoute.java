@@ -96,7 +96,7 @@ final class ChipRoute {
             "/v1/exposures/{exposureId}/chips/{chips}",
             call -> new Response.Later(new Put(call).answer()))
         .needing(Route.Access.INGEST)
-        .taking(IngestParameters.names("offer"))
+        .taking(IngestParameters.names("offer", "readUnder"))
         .withBody()
         .withQueryUnchecked();
   }
@@ -238,6 +238,7 @@ final class ChipRoute {
     private HandedIn handIn() {
       try (body) {
         UploadTables tables = receive();
+        requireTodaysUnits();
         asInRelease50 = ChipRequests.areReadAsInRelease50(ledger.map());
         ChipReadings readings =
             new ChipReadings(
@@ -253,6 +254,14 @@ final class ChipRoute {
         ChipOutcome outcome =
             Call.await(ledger.askLeader(new HandInChips(underAnyDeclarations(), read)));
         return new HandedIn(outcome, readings.summaries(outcome.equals(ALREADY_SAVED)));
+      }
+    }
+
+    /** A watcher converts its files itself, and reads them again once it sees the change. */
+    private void requireTodaysUnits() {
+      String today = UnitsRoutes.unitsIn(declared).mark();
+      if (!call.query().text("readUnder").orElse(today).equals(today) && !Call.await(isResend())) {
+        throw new Unavailable("the survey's units have changed; read the chips again");
       }
     }
 
