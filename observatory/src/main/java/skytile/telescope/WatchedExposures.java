@@ -144,7 +144,7 @@ final class WatchedExposures {
         step.group().isAPart |= mayGetMoreCoverage(step.group(), delivery.staged());
       }
       if (step.group().isAPart) {
-        if (id > to.lastSaved()) {
+        if (id > to.lastSaved() && delivery.plan().repeats().isEmpty()) {
           hold(delivery, sender, look, to);
         } else {
           delivery.reportLeftOut(output);

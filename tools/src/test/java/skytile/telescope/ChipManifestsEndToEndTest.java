@@ -557,6 +557,23 @@ class ChipManifestsEndToEndTest {
   }
 
   @Test
+  void chipsWhoseExposureIsSavedWhileTheyAreReadAreARepeat() throws Exception {
+    succeeds("camera", "--chips=0-3", "--dir", home);
+    Receipts receipts = Receipts.in(dir.resolve("log"), client.status());
+    var before = Delivery.Destination.of(client, 0, SurveyColumns.of(client), receipts);
+    ExposureManifest own = ManifestText.of(finish(1, 0, tableOf(1, 0))).manifest();
+    sendElsewhere(1, Optional.empty(), 0, 1, 2, 3).join();
+
+    IngestOutput output = new IngestOutput(new PrintWriter(said), new PrintWriter(said));
+    try (Attendance attendance = new Attendance(inbox)) {
+      WatcherReport report = new WatcherReport(inbox, System::nanoTime, output);
+      new WatchedExposures(IngestSettings.DEFAULT, attendance, report, output)
+          .send(List.of(own), "a look", before);
+    }
+    assertThat(receipts.has(1)).isTrue();
+  }
+
+  @Test
   void aPartsCoverageIsHeldOnlyAgainstTheChipsThatItNames() throws Exception {
     succeeds("camera", "--chips=0-3", "--deadline=600", "--dir", home);
     write(inbox, "e1-coverage.csv", coverageOf(3).replace("\n3,", "\n0,"));
