@@ -559,10 +559,11 @@ class ChipManifestsEndToEndTest {
   @Test
   void chipsWhoseExposureIsSavedWhileTheyAreReadAreARepeat() throws Exception {
     succeeds("camera", "--chips=0-3", "--dir", home);
-    Receipts receipts = Receipts.in(dir.resolve("log"), client.status());
-    var before = Delivery.Destination.of(client, 0, SurveyColumns.of(client), receipts);
-    ExposureManifest own = ManifestText.of(finish(1, 0, tableOf(1, 0))).manifest();
     sendElsewhere(1, Optional.empty(), 0, 1, 2, 3).join();
+    Receipts receipts = Receipts.in(dir.resolve("log"), client.status());
+    var before = Delivery.Destination.of(client, 1, SurveyColumns.of(client), receipts);
+    ExposureManifest own = ManifestText.of(finish(2, 0, tableOf(2, 0))).manifest();
+    sendElsewhere(2, Optional.empty(), 0, 1, 2, 3).join();
 
     IngestOutput output = new IngestOutput(new PrintWriter(said), new PrintWriter(said));
     try (Attendance attendance = new Attendance(inbox)) {
@@ -570,7 +571,7 @@ class ChipManifestsEndToEndTest {
       new WatchedExposures(IngestSettings.DEFAULT, attendance, report, output)
           .send(List.of(own), "a look", before);
     }
-    assertThat(receipts.has(1)).isTrue();
+    assertThat(receipts.has(2)).isTrue();
   }
 
   @Test
