@@ -1,6 +1,6 @@
 # A flooding Kafka group delays the others
 
-**Found by** `GroupsBench`, with twenty consumers of one group that read `alerts` from its start again and again. [The front's journal](../kafka-front.md) has the runs.
+**Open in part:** the model meets the aim, and real nodes that are short of cores do not. **Found by** `GroupsBench`, with twenty consumers of one group that read `alerts` from its start again and again. [The front's journal](../kafka-front.md) has the runs.
 
 **How it showed.** The other 300 groups waited 7 to 11 s for a crowded exposure, where they had waited 1.7. The aim is a tenth more. Limiting the flood to 50 MiB/s left it at 5 to 11 s. Each is one run.
 
@@ -38,6 +38,16 @@ Most of that growth came from [the rear](../the-rear.md). With no room for the s
 The rear now waits for no client in what that has had before, which leaves 4.7, since the flood's first streams are new. That holds for streams over HTTP too, and `RearTest.nobodyWaitsWhileAClientReadsWhatItHasHad` shows it.
 
 We had guessed that the chain would do. But twenty first pulls are live before any has closed, and they do not keep in step, so each reads for itself.
+
+**On real nodes** the rule showed no clear gain. We ran `GroupsBench` once each, with 30 groups and 20,000 rows. Three nodes and the readers shared two cores, and the flood had a third:
+
+| | median waits for four exposures, s |
+| --- | --- |
+| no flood | 0.38 to 0.45 |
+| the flood, without the rule | 0.58 to 1.19 |
+| the flood, with it | 0.48 to 0.96 |
+
+The flood took all of both cores either way, which the readers needed too. We made no profile, and did not try the two other ideas above.
 
 **Cost.** Past three consumers of one partition, from one login or address and within a minute, the rest give way in the exposures that were there when they began. Streams over HTTP that keep rereading still count as live.
 
