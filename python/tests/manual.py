@@ -22,8 +22,9 @@ def blocks(page):
 
 def printed(page, words):
     """The page's one block that has these words."""
-    (block,) = [it for it in blocks(page) if words in it[1]]
-    return block
+    found = [it for it in blocks(page) if words in it[1]]
+    assert len(found) == 1, f"{len(found)} blocks of {page} have '{words}'"
+    return found[0]
 
 
 class Desk:

@@ -337,7 +337,7 @@ def test_uploads_and_the_operators_declarations(condor):
     assert "ssObjectId" in condor.run(printed("reference/columns.md", "columns add"))
     units = printed("reference/tables.md", "--clear")
     assert "flux=uJy" in condor.run(units, {"--dir sky": "--dir condor"})
-    condor.run(printed("reference/chips.md", "./skytile skip"))
+    condor.run(printed("reference/chips.md", "skip 8"))
     condor.run(printed("reference/timelines.md", "./skytile reopen"))
     notices = json.loads(condor.run(printed("reference/notices.md", "curl"), before="CURSOR="))
     assert "skip" in [it["kind"] for it in notices["notices"]]
