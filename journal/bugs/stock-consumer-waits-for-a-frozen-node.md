@@ -1,7 +1,18 @@
 # A stock Kafka consumer waits past the minute for one frozen node
 
-**Open, and not yet worked on.** Nothing is skipped.
+`stock-consumer-waits-for-a-frozen-node`. **Fixed for consumers that fetch from several nodes. Open for the rest,** whose own timeouts allow no more on any broker. Nothing is skipped.
 
-**Found by** the checks of release 5.0. With stock settings, consumers waited 61 to 86 s when one node was frozen or cut off, and for ever when only their own route to a node failed. Only the manual was changed: it gives shorter timeouts, which is no fix.
+**Found by** the checks of release 5.0. With stock settings, consumers waited 61 to 86 s when one node was frozen or cut off. kafka-python, which nobody had timed, waits 305 s.
 
-**Next.** Time the same clients on stock Kafka under the same fault, to learn what their own timeouts allow. No test shows it yet.
+**Cause.** The other nodes took over the partitions within 3 s, but a client reads the view again only after an error, and a frozen node gives none.
+
+**Fix.** The living nodes now give that error (`StaleView`), and neighbouring partitions lie on different nodes, so that a consumer has a fetch there to fail. [The journal](../kafka-leading-consumers-away.md) has the figures of each client, also on stock Kafka, and the options.
+
+**Cost.** Each lost node fails two fetches on every connection. A partition is no longer served beside its shards. A kafka-python that has only an idle connection to the lost node may ask that one for the view, and then waits its 305 s. Before, that took its refresh of every five minutes.
+
+**What stays open.** A consumer that fetches from the lost node alone, and that kafka-python. See also [a route that fails for one consumer](consumer-cut-from-a-live-node-waits.md).
+
+**Tests.** `FrozenNodeTest.oneWithNeighbouringPartitionsGoesOnBeforeItsTimeout` and `StaleViewTest`. `ConsumersUnderFaultsEndToEndTest` now runs four of its five clients with stock timeouts, and allows 15 s where it allowed 60.
+Before each fault it now waits until all nodes name all brokers, so that each fault meets a whole cluster. `bench-failover --kafka` holds the 5 s after a kill, which a shared machine cannot.
+
+Expected to fail: `FrozenNodeTest.oneThatFetchesFromThatNodeAloneGoesOnBeforeItsTimeout`.
