@@ -9,7 +9,7 @@
 **Fix.** Kafka's connections that find every replay taken stand in line. The next takes the place of one that has had 2 s and has finished an exposure, unless that one's client has fewer replays (`ReplayTurns`). Only its streams end, and it goes on from its offsets in its next turn.
 A connection tries one refused partition a second (`Retries`). With turns alone, uploads took 11 to 15 s, and now take 0.1 to 1.4 s.
 
-**What it does not give.** The wait grows with the line. FIGURES Replays over HTTP still keep their places.
+**What it does not give.** The wait grows with the line. A new consumer under `earliest` had its first alerts after 9 to 14 s beside 300 such readers, and after 108 to 110 s beside 1,500. Replays over HTTP still keep their places.
 
 **Cost.** Only past 64 replays: each turn builds its first alerts anew. A partition that a node has refused for any reason waits a second before its next attempt.
 

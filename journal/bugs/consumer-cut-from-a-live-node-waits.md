@@ -3,6 +3,7 @@
 `consumer-cut-from-a-live-node-waits`, which is what `leader-cut-from-brokers-stops-kafka` became once the nodes answered consumers themselves. **Open.** Nothing is skipped. **Found by** the checks of release 5.0.
 
 **How it shows.** Only the route between a consumer and one node fails. That node's partitions wait until it is back. If the node is the leader, the consumer's group also loses its coordinator.
+With a follower so cut, none of five clients had that partition after 120 s, here or on three brokers of Kafka 4.4.
 
 **Cause.** The view says which nodes the *leader* hears, and is the same for all clients. The client asks again after each timeout, and is sent to the same node.
 
