@@ -7,7 +7,7 @@
 | cause | fix |
 | --- | --- |
 | Only the connection that refused an offset knew which end to name | Every live node hears of the refusal before the client does, and knows that client by its address and id |
-| Only a group with members got a stand-in | Any consumer that asks for its commit gets one. Tools that list a group's commits still see none |
+| Only a group with members got a stand-in | One without is told the beginning. Tools that list a group's commits still see none |
 | The doubt ended after three days | It lasts as long as an unused group is kept: 90 days for a login, and 7 without one. By then a group that had been copied could have gone too |
 | kafka-python names its software only to the first node that it asks | It is known by the start of its usual client id |
 
@@ -15,12 +15,12 @@ The first also mends a consumer whose offset lay past the end.
 
 Clients on one machine may share an id, as librdkafka's do. Each is told the lowest of their ends, and its next fetch settles the highest, so none skips. One that asks for the start and then the end is only looking, and gets the true end.
 
-**Not chosen.** Telling the beginning to a group without members skips nothing at all, but sends every new `assign` under `latest` through years of alerts. Keeping refusals in the log would outlast a restart of all nodes, and would let any stranger's fetch write there.
+**Not chosen.** We first gave a group without members a stand-in too. An independent test then showed `program-that-starts-itself-skips-after-a-restore`: a program that seeks to the beginning if it has no commit got 16,000 of 20,000 alerts. So a new `assign` under `latest` now reads the whole topic. Keeping refusals in the log would outlast a restart of all nodes, and would let any stranger's fetch write there.
 
 **Cost.** A new request among nodes, for which a refusal waits up to 1 s. Nodes of 5.0.0 decline it. Each node keeps up to 32,768 refusals for 30 minutes, in which a client that looks the same, and asks only for the end, may be told the earlier one.
-A new group under `latest` may now start up to 90 days back. A program that chooses its own start when `committed` gives none now starts by `auto.offset.reset`, also with `assign`.
+A new group under `latest` may now start up to 90 days back. A member whose program chooses its own start when `committed` gives none starts by `auto.offset.reset`, and under `latest` so skips what came before the copy.
 
 **Open in part.** A refused client goes to the true end, and logs that, if before its question it changes its address, stays away for 30 minutes, or meets only a node that has started since. A mirror is such a node after a restart. `RestoredGroupsTest.norDoesOneWhoseNodesAllStartAgainJustThen` is expected to fail.
 
 **Test.** In `RestoredGroupsTest`, `aConsumerWhoseNodeDiesAfterTheRefusalSkipsNothing` and `aForgottenGroupThatAssignsItsOwnPartitionsGetsItsDue`. Also `RefusalsTest`, and `CommitCopyTest` for the hours. `whoeverOnlyLooksSeesNoCommitAndTheTrueEnd` demanded that a consumer without members see no commit, which was the second cause, and now asks that of a tool.
-The run on real nodes then gave 600 in each case, also to a kafka-python whose node was killed at its refusal.
+The run on real nodes then gave 600 in each case, while `assign` still had a stand-in, also to a kafka-python whose node was killed at its refusal.

@@ -1,10 +1,13 @@
 package skytile.serve.kafka;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.network.ClientInformation;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.requests.RequestContext;
 import skytile.publish.offsets.Ancestry;
@@ -25,14 +28,17 @@ final class ForgottenGroups {
 
   private ForgottenGroups() {}
 
-  /** By topic. A group needs no member for it, since a consumer may assign its own partitions. */
+  /**
+   * By topic. A consumer that assigns its own partitions is told the beginning, since its program
+   * may choose that by itself when there is no commit.
+   */
   static ToLongFunction<String> startOf(
       String group, OffsetFetchResponseGroup found, KafkaFront front, LoginsGroups groups) {
     Optional<GroupDoubt> doubt = groups.coordinator().inheritance().doubtAbout(group);
     if (doubt.isEmpty() || !lacksACommit(found)) {
       return _ -> OffsetFetchResponse.INVALID_OFFSET;
     }
-    if (!fetchesFirst(groups.context())) {
+    if (!fetchesFirst(groups.context()) || !mayHaveMembers(group, groups)) {
       return _ -> BEGINNING;
     }
     Ancestry ancestry = groups.await(front.topics().ancestry());
@@ -49,6 +55,19 @@ final class ForgottenGroups {
     return found.topics().stream()
         .flatMap(it -> it.partitions().stream())
         .anyMatch(it -> it.committedOffset() < 0);
+  }
+
+  /** Each of the two calls knows the groups of one protocol. */
+  private static boolean mayHaveMembers(String group, LoginsGroups groups) {
+    List<String> ids = List.of(group);
+    var classic = groups.await(groups.service().describeGroups(groups.context(), ids)).getFirst();
+    var modern =
+        groups.await(groups.service().consumerGroupDescribe(groups.context(), ids)).getFirst();
+    return !classic.members().isEmpty()
+        || !modern.members().isEmpty()
+        || Stream.of(classic.errorCode(), modern.errorCode())
+            .map(Errors::forCode)
+            .anyMatch(it -> it != Errors.NONE && it != Errors.GROUP_ID_NOT_FOUND);
   }
 
   /** kafka-python names its software only to the node that it asks first. */

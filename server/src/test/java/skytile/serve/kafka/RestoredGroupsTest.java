@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -168,15 +169,18 @@ class RestoredGroupsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"latest, 3", "earliest, 1"})
-  void aForgottenGroupThatAssignsItsOwnPartitionsGetsItsDue(String policy, int from)
+  @CsvSource({"latest, false", "earliest, false", "latest, true"})
+  void aForgottenGroupThatAssignsItsOwnPartitionsGetsItsDue(String policy, boolean startsItself)
       throws Exception {
     expose(4);
     restore(2, 3);
     expose(2);
     try (var consumer = fronts.consumer(Map.of("group.id", "g", "auto.offset.reset", policy))) {
       consumer.assign(ALL);
-      assertHasAllFrom(new ConsumedRecords().readAtLeast((6 - from) * 60, consumer), from);
+      if (startsItself && consumer.committed(Set.copyOf(ALL)).containsValue(null)) {
+        consumer.seekToBeginning(ALL);
+      }
+      assertHasAllFrom(new ConsumedRecords().readAtLeast(60, consumer).readToEnd(consumer), 1);
     }
   }
 
