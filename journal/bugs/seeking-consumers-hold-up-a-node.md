@@ -1,15 +1,15 @@
-# Consumers that keep seeking held up a node's uploads
+# Consumers that keep seeking hold up a node's uploads
 
-`seeking-consumers-hold-up-a-node`. **Improved, and still open. Found by** `bench-floods`, on its first run with Kafka's protocol.
+`seeking-consumers-hold-up-a-node`. **Open. Found by** `bench-floods`, on its first run with Kafka's protocol.
 
 **How it showed.** 300 anonymous clients each fetched all 256 partitions of a topic, at other offsets every time. The node's uploads took 690 times as long, and three were put off.
 
 **Two causes.**
 
-- Every seek opens a stream, and streams were made on the control thread. At the limit of 12,288 each also chose whom to evict there, by a look at all the others.
-- Every seek reads several pages of the topic's counts on a virtual thread, which never gave way. All public requests share its carriers.
+- Every seek opens a stream, and streams are made on the control thread. At the limit of 12,288 each also chooses whom to evict there, by a look at all the others.
+- Every seek reads several pages of the topic's counts on a virtual thread, which never gives way. All public requests share its carriers.
 
-**Fix.** A stream is made in its client's share of the senders' threads, and a thread gives way before it reads a page of counts.
+**Tried.** Every stream was made in its client's share of the senders' threads, and a thread gave way before it read a page of counts.
 
 One node had three cores and the default memory, and the bench had a fourth: `bench-floods --scale 0.1 --clients 300 --exposures 3 --lead 1`. Each row is one run, and gives multiples of the usual times. Other work shared the cores in the first two.
 
@@ -24,11 +24,12 @@ One node had three cores and the default memory, and the bench had a fourth: `be
 
 Two more runs of `wide-seeks`, before and with the first fix, had not ended when they were stopped after a minute. The last row's flood got a third as many answers as the others, so it may flatter the fix.
 
-**What stays.** A worst exposure of 33 s. The heap is then nearly full, and the senders' threads wait for the lock under which a stream's victim is chosen. We did not find which of them makes that wait.
-The next things to try are to limit how many streams one fetch may open, to keep the claims by client so that an eviction need not look at all, and to keep each page's last row in memory.
+That failed two tests of fairness: a rereading group cost the others 1.19 times for under 1.1 (`FloodingGroupTest`), and a client's other streams slowed its first 5.4 times for under 4 (`RecoveryTest`).
+Moving only streams that begin in the past passed both. But its one run of `wide-seeks` had not ended after a minute, and an upload was put off. The commit "Open streams of the past in their clients' shares, off the control thread" has that, with a test, and the next one removes it.
+
+**What is next.** A thread of their own for opening streams would take them off the control thread, and leave the senders' shares alone. Even the wider change left a worst exposure of 33 s. The heap is then nearly full, and the senders' threads wait for the lock under which a stream's victim is chosen. We did not find which of them makes that wait.
+Other things to try are to limit how many streams one fetch may open, to keep the claims by client so that an eviction need not look at all, and to keep each page's last row in memory.
 
 **The other new floods,** in the first run, with 300 clients each: an upload took at most 2.4 times as long. The worst exposure took 10.6 s beside `wide-live`, whose 76,800 partitions are far over the limit on streams, 1.7 s beside `kafka-live`, and under 0.7 s beside the rest. No flood ended the node.
 
-**Cost.** Opening a stream takes one more turn of a thread.
-
-**Test.** `CrowdedStreamsTest.streamsAreOpenedInTheirClientsShares`, for the first cause. Only the bench shows the rest.
+**Test.** None yet. Only the bench shows it.

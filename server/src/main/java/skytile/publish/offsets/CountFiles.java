@@ -66,13 +66,8 @@ public final class CountFiles {
     return Optional.ofNullable(lastRead.get());
   }
 
-  /**
-   * One that is full. A fetch may read a thousand, and nothing else would take its virtual thread
-   * off the carriers that all public requests share.
-   */
-  @SuppressWarnings("ThreadPriorityCheck") // A virtual thread that yields does give way.
+  /** One that is full. */
   CountPage read(int number) {
-    Thread.yield();
     Optional<CountPage> page = readIfWhole(number);
     if (page.isEmpty()) {
       folder.deleteFrom(number);

@@ -3,7 +3,6 @@ package skytile.publish.stream;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import skytile.owner.TileOwners;
 import skytile.publish.range.Selection;
 import skytile.publish.range.StreamRange;
@@ -58,10 +57,8 @@ final class StreamStarts {
    * Fails as {@link Streams#open} does.
    *
    * @param isTrusted for a reader that checks by itself which history it resumes in
-   * @param share of the client. The answer comes on it, since a crowd that opens streams, each
-   *     perhaps by an eviction, would otherwise hold the control thread and so the uploads
    */
-  CompletableFuture<Start> find(Selection.Bounds bounds, boolean isTrusted, Executor share) {
+  CompletableFuture<Start> find(Selection.Bounds bounds, boolean isTrusted) {
     return reads
         .get(new Question(bounds.byExposure(), isTrusted))
         .exceptionallyCompose(why -> CompletableFuture.failedFuture(asOwn(why, bounds)))
@@ -71,7 +68,7 @@ final class StreamStarts {
                     .after()
                     .map(alertId -> resume(found, alertId))
                     .orElse(CompletableFuture.completedFuture(found))
-                    .thenApplyAsync(range -> new Start(range, lagOf(found)), share));
+                    .thenApply(range -> new Start(range, lagOf(found))));
   }
 
   /** A shared read names no caller's own alert. */

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import skytile.alert.Alerts;
 import skytile.alert.Recipe;
@@ -210,13 +209,8 @@ public final class Streams implements AutoCloseable {
         selection.filter().filter(_ -> !starts.isRecent(selection.bounds()));
     List<Long> patch = ofThePast.map(ListScope::patchOf).orElse(List.of());
     Optional<Screens.Named> screen = ofThePast.flatMap(Screen::of).map(Screens.Named::new);
-    // Those of the live crowd must not wait for one more thread.
-    Executor share =
-        starts.isRecent(selection.bounds())
-            ? Runnable::run
-            : world.senders().shareOf(client.origin());
     return starts
-        .find(selection.bounds(), isTrusted, share)
+        .find(selection.bounds(), isTrusted)
         .thenApply(
             start -> {
               ledger.requireFitToStream(start.range().until());
