@@ -21,6 +21,7 @@ final class FetchWindow {
   private long bytes;
   private long sentBytes;
   private long sentNanos;
+  private long lastTakenNanos;
 
   FetchWindow(int leastBytes, LongSupplier nanos) {
     this.leastBytes = leastBytes;
@@ -31,7 +32,13 @@ final class FetchWindow {
   /** Hears that a fetch has come, and gives the most that its answer may hold. */
   long open() {
     if (sentBytes > 0) {
-      double aimsShare = (double) AIM.toNanos() / (nanos.getAsLong() - sentNanos);
+      long taken = nanos.getAsLong() - sentNanos;
+      double aimsShare = (double) AIM.toNanos() / taken;
+      if (aimsShare < 1 && lastTakenNanos > 0 && taken - lastTakenNanos < AIM.toNanos()) {
+        // The time may be the program's own work between polls, which a larger answer will show.
+        aimsShare = 2;
+      }
+      lastTakenNanos = taken;
       long shown = (long) (sentBytes * Math.min(aimsShare, MOST_GROWTH));
       long next = aimsShare < 1 ? shown : Math.max(bytes, shown);
       bytes = Math.clamp(next, leastBytes, KafkaLimits.MAX_FETCH_BYTES);

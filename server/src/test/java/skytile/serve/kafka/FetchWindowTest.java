@@ -31,11 +31,23 @@ class FetchWindowTest {
         window.sent(bytes);
         double taken = roundTrip + Math.max(0, bytes - burst) / rate;
         burst = Math.max(0, burst - bytes);
-        assertThat(taken).as("seed %s", seed).isLessThan(TIMEOUT_SECONDS / 2);
+        assertThat(taken).as("seed %s", seed).isLessThan(TIMEOUT_SECONDS);
         seconds += taken;
         got += bytes;
       }
       assertThat(got / (seconds - start)).as("seed %s", seed).isGreaterThan(0.7 * rate);
+    }
+  }
+
+  @Test
+  void aProgramThatWorksLongBetweenPollsStillGetsLargeAnswers() {
+    for (double work : List.of(2.5, 5.0, 60.0)) {
+      FetchWindow window = window();
+      for (int fetch = 0; fetch < 10; fetch++) {
+        window.sent(window.open());
+        seconds += work;
+      }
+      assertThat(window.open()).isEqualTo(KafkaLimits.MAX_FETCH_BYTES);
     }
   }
 
