@@ -9,7 +9,7 @@ Without a deadline, the first coverage at first still completed the exposure. No
 
 Those 5 s were a deadline that nobody had declared, and a coverage that came later was lost. So without a deadline they now end the wait only if nothing shows that more is to come:
 
-- A watcher does not answer the roll call while it has fewer manifests without chips than for the exposure before. Late ones count too. With an empty folder it expects one.
+- A watcher does not answer the roll call while it has fewer manifests of just a coverage than for the exposure before. Late ones count too. With an empty folder it expects one.
 - The leader waits for as many coverages over HTTP as the last exposure had, and hands that number on with the watchers.
 - A coverage that names a chip of its own request's `missingChips` no longer counts as the whole camera's.
 

@@ -60,6 +60,10 @@ final class CoverageFiles {
     return tables;
   }
 
+  boolean hasRows() {
+    return !chains.isEmpty();
+  }
+
   void read(Path file, Optional<ExposureManifest> manifest, String name, Table table) {
     Binding binding = Binding.ofCoverageFile(table, settings.mapping(), FileNames.values(file));
     tables.add(Source.of(name, file, manifest, binding));

@@ -117,11 +117,6 @@ final class LoneCoverage implements AutoCloseable {
     return manifests.stream().filter(ExposureManifest::givesUpItsChips).toList();
   }
 
-  /** How many of these manifests list files, and no chip's. */
-  static long countAmong(List<ExposureManifest> manifests) {
-    return manifests.stream().filter(it -> it.chips().isEmpty() && !it.hashes().isEmpty()).count();
-  }
-
   private static Optional<Coverage> read(
       ExposureStamp stamp, List<ExposureManifest> manifests, IngestSettings rules)
       throws IOException {

@@ -46,6 +46,7 @@ public final class Watcher implements AutoCloseable {
   private final Attendance attendance;
   private final WatchedExposures exposures;
   private final LoneCoverage coverage;
+  private final UsualCoverages usual;
   private final Map<Long, Failure> failures = new HashMap<>();
 
   /** The ids with a manifest that the log lacks. */
@@ -107,6 +108,7 @@ public final class Watcher implements AutoCloseable {
     attendance = new Attendance(folder);
     exposures = new WatchedExposures(settings, attendance, report, output);
     coverage = new LoneCoverage(settings, attendance, report, output);
+    usual = new UsualCoverages(settings);
     reviewedNanos = nanoTime.getAsLong();
     this.log.append("");
   }
@@ -253,10 +255,12 @@ public final class Watcher implements AutoCloseable {
    */
   private boolean expectsACoverage(long id, List<ExposureManifest> manifests)
       throws IOException, InterruptedException {
-    Long before = index.byId.lowerKey(id);
-    long usual =
-        before != null ? LoneCoverage.countAmong(read(before)) : manifests.isEmpty() ? 1 : 0;
-    if (LoneCoverage.countAmong(manifests) >= usual || SurveyCamera.hasDeadline(connection.get())) {
+    if (SurveyCamera.hasDeadline(connection.get())) {
+      return false;
+    }
+    boolean isForetold =
+        index.byId.isEmpty() || usual.isOneLacking(read(lastSaved), manifests, lookAt(manifests));
+    if (!isForetold) {
       return false;
     }
     report.trouble(

@@ -323,6 +323,42 @@ class DeadlineSimulationTest {
     assertThat(alone.isSaved()).isTrue();
   }
 
+  @Test
+  void itsChipsOutlastALeaderAndHoldEachExposureThatDoesNotSayThatTheyAreMissing() {
+    start(1, 2, 1);
+    attend(List.of());
+    ChipWorker own = new ChipWorker(site, client, 1, 1, Band.R, List.of());
+    own.offer(new ChipOffer(7, 1));
+    answerUntil(new ChipOffer(7, 1), own::isSaved);
+    rest(1000);
+    replaceLeader(true);
+    tell(new Attend(new ChipOffer(7, 2), Optional.empty(), FOLDER, List.of(), 0, true, origin));
+    ChipWorker others = sending(2);
+    rest(60_000);
+    assertThat(others.answer).isEmpty();
+
+    new ChipWorker(site, client, 2, 2, Band.R, List.of(1)).send();
+    await(others::isSaved);
+    ChipWorker next = sending(3);
+    rest(60_000);
+    assertThat(next.answer).isEmpty();
+  }
+
+  @Test
+  void oneThatRanBesideAWatcherDoesNotSpeakForItThoughTheyHaveOneName() {
+    start(1, 2, 1);
+    for (int turn = 0; turn < 5; turn++) {
+      attend(List.of());
+      tell(new Attend(new ChipOffer(8, 0), Optional.empty(), FOLDER, List.of(), 0, false, origin));
+      rest(1000);
+    }
+    ChipWorker others = sending(1);
+    rest(30_000);
+    List<Object> turns = new ArrayList<>();
+    answerUntil(new ChipOffer(8, 0), () -> turns.add(0) && turns.size() > 18);
+    assertThat(others.answer).isEmpty();
+  }
+
   private void replaceLeader(boolean withAllOthers) {
     List<Machine> victims =
         withAllOthers ? site.machines : List.of(site.machines.get(site.log.leader().orElseThrow()));

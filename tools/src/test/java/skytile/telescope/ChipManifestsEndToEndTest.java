@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -534,6 +535,26 @@ class ChipManifestsEndToEndTest {
   }
 
   @Test
+  @KnownBug(value = "restore-forgets-a-watcher-that-is-away", fails = "saved without it")
+  void aRestoredClusterKnowsOfAWatcherThatIsAway() throws Exception {
+    succeeds("camera", "--chips=0-3", "--deadline=0.1", "--dir", home);
+    client.post("/v1/watchers?offer=7,0&folder=raft:/inbox", Duration.ofMinutes(1)).succeeded();
+    sendElsewhere(1, Optional.empty(), 0, 1, 2, 3).join();
+    succeeds("backup", dir.resolve("backup"), "--dir", home);
+    client.close();
+    cluster.close();
+    home = dir.resolve("restored");
+    cluster = TestCluster.create(home, 1, Map.of());
+    succeeds("restore", dir.resolve("backup"), "--reopen", "--dir", home);
+    cluster.local().start();
+    client = cluster.client();
+
+    var _ = sendElsewhere(2, Optional.empty(), 0, 1, 2);
+    Await.until("it has waited", () -> hasWaited(2, 30));
+    assertThat(client.exposures(2)).as("saved without it").isEmpty();
+  }
+
+  @Test
   void oneThatWasStoppedAndHadNoChipsDoesNot() throws Exception {
     succeeds("camera", "--chips=0-3", "--deadline=0.1", "--dir", home);
     watcher.poll();
@@ -642,6 +663,10 @@ class ChipManifestsEndToEndTest {
     sealCoverage(2, "e2-coverage");
     watchUntil("one with no rows ends the wait", second::isDone);
     assertThat(second.join()).isInstanceOf(Outcome.Saved.class);
+
+    var _ = sendElsewhere(3, Optional.empty(), 0, 1, 2, 3);
+    watchUntil("it foretells none", sendCoverageElsewhere(3, 0, 1, 2)::isDone);
+    assertThat(client.status().lastSaved()).isEqualTo(3);
   }
 
   @Test
@@ -656,6 +681,18 @@ class ChipManifestsEndToEndTest {
     var _ = sendCoverageElsewhere(2, 0, 1, 2);
     Await.until("it has waited", () -> hasWaited(2, 7));
     assertThat(sendCoverageElsewhere(2, 3).join()).isInstanceOf(Outcome.Saved.class);
+
+    for (int id = 3; id <= 4; id++) {
+      var _ = sendElsewhere(id, Optional.empty(), 0, 1, 2, 3);
+      CompletableFuture<Outcome> only = sendCoverageElsewhere(id, 0, 1, 2);
+      if (id == 3) {
+        Await.until("it has waited", () -> hasWaited(3, 1));
+        var _ = sendCoverageElsewhere(3);
+      }
+      assertThat(only.join())
+          .as("one with no rows foretells none")
+          .isInstanceOf(Outcome.Saved.class);
+    }
   }
 
   @Test

@@ -72,13 +72,14 @@ public final class ChipRequests {
   /** As in {@link Senders}. */
   public record KnownSenders(List<KeptWatcher> watchers, int loneCoverages) {}
 
-  /**
-   * One run of a watcher.
-   *
-   * @param stoppedWith the parts of its last offer, if it was stopped
-   */
+  /** One run of a watcher, as {@link Watchers} knows it. */
   public record KeptWatcher(
-      long watcher, String folder, String origin, Optional<List<Integer>> stoppedWith) {}
+      long watcher,
+      String folder,
+      String origin,
+      List<Integer> parts,
+      boolean isStopped,
+      boolean hasTwin) {}
 
   /**
    * The deadlines whose time is up.

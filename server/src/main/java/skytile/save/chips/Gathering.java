@@ -2,6 +2,7 @@ package skytile.save.chips;
 
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -149,8 +150,26 @@ final class Gathering {
         .toList();
   }
 
+  /** Those that came alone, from no watcher, and have rows. */
   int loneCoverages() {
-    return piles.loneCoverages();
+    return Collections.frequency(piles.loneCoverages(), true);
+  }
+
+  /** One with no rows says that no more will come. */
+  boolean hasFewerLoneCoveragesThan(int usual) {
+    return !piles.loneCoverages().contains(false) && loneCoverages() < usual;
+  }
+
+  /** The {@linkplain #partsOf parts} that have come. */
+  List<Integer> has(DeclaredCamera camera) {
+    return Stream.concat(
+            present().stream().boxed(),
+            Stream.of(WHOLE_COVERAGE).filter(_ -> !awaitsCoverage(camera)))
+        .toList();
+  }
+
+  static boolean isCoverage(List<Integer> parts) {
+    return parts.equals(List.of(WHOLE_COVERAGE));
   }
 
   /** Notes that some sender was told to come back at this time. */

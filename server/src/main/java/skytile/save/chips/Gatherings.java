@@ -326,7 +326,7 @@ final class Gatherings {
 
   /** Without a deadline no writer is given up, and only the past shows that more is to come. */
   private boolean expectsACoverage(Open one, DeclaredCamera now) {
-    return now.deadline().isEmpty() && one.chips.loneCoverages() < senders.loneCoverages;
+    return now.deadline().isEmpty() && one.chips.hasFewerLoneCoveragesThan(senders.loneCoverages);
   }
 
   /** The largest group may be split among watchers, and be the smaller at each. */
@@ -347,7 +347,10 @@ final class Gatherings {
         .map(
             call ->
                 watchers.awaitedFor(
-                    new RollCall(one.id(), call.number()), one.chips.lacks(now), hasCome))
+                    new RollCall(one.id(), call.number()),
+                    one.chips.has(now),
+                    one.chips.lacks(now),
+                    hasCome))
         .orElse(List.of());
   }
 

@@ -52,9 +52,12 @@ final class Piles {
     return lacking;
   }
 
-  /** How many coverages came alone, and from no watcher. */
-  int loneCoverages() {
-    return (int) layers.stream().filter(it -> it.isCoverage && it.offer.isEmpty()).count();
+  /** For each coverage that came alone and from no watcher, whether it has any outline. */
+  List<Boolean> loneCoverages() {
+    return layers.stream()
+        .filter(it -> it.isCoverage && it.offer.isEmpty())
+        .map(it -> !it.pile.coverage().outlines().isEmpty())
+        .toList();
   }
 
   void add(ChipHeading sent, ChipBody body) {

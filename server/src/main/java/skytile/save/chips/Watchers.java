@@ -1,7 +1,6 @@
 package skytile.save.chips;
 
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,6 +66,12 @@ final class Watchers {
     /** Of its last offer, as in {@link Gathering#lacks}. */
     List<Integer> parts = List.of();
 
+    /** The same as of its last finished offer, so that the voters are not told of each chip. */
+    List<Integer> keptParts = List.of();
+
+    /** Whether another of its name has run beside it, so that the name proves nothing. */
+    boolean hasTwin;
+
     boolean isStopped;
     boolean isGivenUp;
 
@@ -85,9 +90,23 @@ final class Watchers {
       return isStopped || isSilent();
     }
 
-    /** Whether it was stopped, and an exposure that lacks these parts shows that none is its. */
-    boolean isRetired(Collection<Integer> lacking) {
-      return isStopped && isAway() && (parts.isEmpty() || !lacking.containsAll(parts));
+    /** Whether it was stopped, and had nothing, or some of what it had has come from elsewhere. */
+    boolean isRetired(Predicate<Integer> hasCome) {
+      return isStopped && isAway() && (parts.isEmpty() || parts.stream().anyMatch(hasCome));
+    }
+
+    boolean isStoppedWithNoneOf(List<Integer> lacking) {
+      return isStopped && isAway() && parts.stream().noneMatch(lacking::contains);
+    }
+
+    /** A word that was delayed on its way is too short for that. */
+    boolean ranBeside(Known other) {
+      long leastNanos = Timeouts.SILENT.toNanos();
+      return Stream.of(this, other)
+          .allMatch(
+              it ->
+                  it.spokeNanos - metNanos > leastNanos
+                      && it.spokeNanos - other.metNanos > leastNanos);
     }
   }
 
@@ -115,18 +134,30 @@ final class Watchers {
       own.withheld = word.withheld();
     }
     known.putLast(word.latest().watcher(), own);
+    namesakesOf(own)
+        .filter(own::ranBeside)
+        .forEach(
+            twin -> {
+              twin.hasTwin = true;
+              own.hasTwin = true;
+            });
     Predicate<Known> isReplaced =
         it ->
             it.folder.equals(own.folder)
+                && !it.hasTwin
                 && (it.origin.isEmpty() || it.origin.equals(word.origin()))
                 && (it.isAway() || (own.metNanos - it.spokeNanos > 0 && it.isSilent()));
     if (own.parts.isEmpty()) {
       known.values().stream().filter(isReplaced).forEach(it -> own.parts = it.parts);
     }
     known.values().removeIf(isReplaced);
+    if (own.exposureId.isEmpty() || own.keptParts.isEmpty()) {
+      own.keptParts = own.parts;
+    }
     if (!word.origin().isEmpty()) {
       boolean standsIn =
-          namesakesOf(own).anyMatch(it -> it.hasLeft() && !it.isGivenUp && !it.origin.isEmpty());
+          namesakesOf(own)
+              .anyMatch(it -> it.hasLeft() && !it.isGivenUp && !it.hasTwin && !it.origin.isEmpty());
       own.origin = standsIn ? "" : word.origin();
     }
   }
@@ -139,7 +170,9 @@ final class Watchers {
       own.exposureId = Optional.of(exposureId);
       own.answers = List.of();
     }
-    own.parts = parts;
+    if (own.parts.isEmpty() || !Gathering.isCoverage(parts)) {
+      own.parts = parts;
+    }
   }
 
   /** Gives up those that the survey has shown that it does without. */
@@ -157,7 +190,8 @@ final class Watchers {
   private static boolean didWithout(ExposureRecord saved, Known one) {
     return one.awayAfter.filter(id -> id < saved.id()).isPresent()
         && !one.exposureId.equals(Optional.of(saved.id()))
-        && (saved.missingChips().isEmpty() || one.isRetired(saved.missingChips()));
+        && (saved.missingChips().isEmpty()
+            || one.isRetired(part -> !saved.missingChips().contains(part)));
   }
 
   /** The operator's word. What it has offered stays, and it counts again if it speaks. */
@@ -187,8 +221,10 @@ final class Watchers {
       Known own = of(each.watcher());
       own.folder = each.folder();
       own.origin = each.origin();
-      each.stoppedWith().ifPresent(parts -> own.parts = parts);
-      own.isStopped |= each.stoppedWith().isPresent();
+      own.parts = own.parts.isEmpty() ? each.parts() : own.parts;
+      own.keptParts = own.parts;
+      own.isStopped |= each.isStopped();
+      own.hasTwin |= each.hasTwin();
     }
   }
 
@@ -202,7 +238,9 @@ final class Watchers {
                     it.getKey(),
                     it.getValue().folder,
                     it.getValue().origin,
-                    Optional.of(it.getValue().parts).filter(_ -> it.getValue().isStopped)))
+                    it.getValue().keptParts,
+                    it.getValue().isStopped,
+                    it.getValue().hasTwin))
         .sorted(Comparator.comparingLong(KeptWatcher::watcher))
         .toList();
   }
@@ -232,7 +270,7 @@ final class Watchers {
   }
 
   private boolean isUnmounted(Known one) {
-    return !one.origin.isEmpty() && namesakesOf(one).anyMatch(it -> !it.hasLeft());
+    return !one.hasTwin && !one.origin.isEmpty() && namesakesOf(one).anyMatch(it -> !it.hasLeft());
   }
 
   boolean knows(long watcher) {
@@ -246,12 +284,16 @@ final class Watchers {
   }
 
   /**
-   * Those that have yet to answer the roll call of an exposure that lacks these parts, the longest
-   * silent first. An answer counts only once what the watcher has offered is here.
+   * Those that have yet to answer the roll call of an exposure that has and lacks these parts, the
+   * longest silent first. An answer counts only once what the watcher has offered is here.
    */
-  List<Awaited> awaitedFor(RollCall call, List<Integer> lacking, Predicate<ChipOffer> hasCome) {
+  List<Awaited> awaitedFor(
+      RollCall call, List<Integer> here, List<Integer> lacking, Predicate<ChipOffer> hasCome) {
     return counted()
-        .filter(it -> !it.getValue().isRetired(lacking))
+        .filter(
+            it ->
+                !it.getValue().isRetired(here::contains)
+                    && !it.getValue().isStoppedWithNoneOf(lacking))
         .filter(
             it ->
                 !it.getValue().answers.contains(call.number())
