@@ -14,18 +14,18 @@ class FormatEightTest extends DeclaredSurveyChecks {
     super(
         new Fixture(
             "format-8.zip",
-            "6b4150d7-0325-425d-a18d-19025b038bbe",
-            1049,
-            "21e1e92c5db85e96d6a98e961368df9698b6f4fa5274b85c08d7be5ffa40147e",
+            "47c7b45b-e6fc-4f28-840f-cf07d9077830",
+            1050,
+            "a72a3185e1cb5444e6ea6f42018f8a51c3bb1954ca0eae78f770b01b56b96128",
             true),
         Map.of(
             "alerts",
-            "b7a33282d336d4086aa8ef598e7af6ad5f1b26d4cd8d786aa86c32d4e39d8cc3",
+            "3e9b763dafa96500183f369e011f9a687a940e2448e14a603a25a78e43699aea",
             "hosted",
-            "a8a2aba0b134c484585e6feaf1bef781d1fe28dbd743ff6e7cc49777fa5bf4e6",
+            "accaf24c55c2bc4dba4a9c7b1e30231ddc8b1d7807bf2515deac83461858c694",
             "risen",
-            "ea6847bd190735e2f4d7cd0d83b67eed9f1f3f30558c3725c531ca1b359ad254"),
-        "564cf0b504f068c9-3b8a2bb16000012.0000000000000000-0");
+            "52055e08be7439c1e3575954ad659013ed463a76a3fbdbdbae8fb8a385913976"),
+        "f6140e443827d335-3b8b22f6f800012.0000000000000000-0");
   }
 
   @Override
