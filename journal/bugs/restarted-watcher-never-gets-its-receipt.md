@@ -6,6 +6,8 @@
 
 **Fix.** It sends whatever part it has, be that chips or only a coverage, unless its log has that exposure. So such chips are now also compared with what was saved.
 
-**Cost.** One request for each such exposure. A watcher that is still down at the loss has no receipt, and its part waits for `reopen`.
+**Cost.** One request for each such exposure.
 
 **Test.** `ChipManifestsEndToEndTest.aWatcherThatMissedItsReceiptGetsItAtItsNextStart`.
+
+**Beside it,** `watcher-back-after-the-restore-has-no-receipt`, from a test of this fix: one that is still down at the loss has nobody to ask. Until `reopen`, chips without a receipt now join those of the same exposure that wait with one, and are saved only if all add up to it. They are read under today's units alone. `chipsWithoutAReceiptJoinThoseThatHaveItBeforeTheSurveyIsReopened` shows it.

@@ -534,6 +534,32 @@ class ChipManifestsEndToEndTest {
     assertThat(others.join()).isInstanceOf(Outcome.Saved.class);
   }
 
+  private void restoreTheBackup() throws Exception {
+    client.close();
+    cluster.close();
+    home = dir.resolve("restored");
+    cluster = TestCluster.create(home, 1, Map.of());
+    succeeds("restore", dir.resolve("backup"), "--dir", home);
+    cluster.local().start();
+    client = cluster.client();
+  }
+
+  @Test
+  void chipsWithoutAReceiptJoinThoseThatHaveItBeforeTheSurveyIsReopened() throws Exception {
+    succeeds("camera", "--chips=0-3", "--dir", home);
+    succeeds("backup", dir.resolve("backup"), "--dir", home);
+    Optional<String> receipt =
+        ((Outcome.Saved) sendElsewhere(1, Optional.empty(), 0, 1, 2, 3).join()).receipt();
+    restoreTheBackup();
+    assertThat(sendElsewhere(1, Optional.empty(), 2, 3).join()).isInstanceOf(Outcome.Refused.class);
+
+    var _ = sendElsewhere(1, receipt, 0, 1);
+    Await.until("they wait", () -> hasWaited(1, 0));
+    assertThat(sendElsewhere(1, Optional.empty(), 2, 3).join())
+        .isInstanceOfSatisfying(
+            Outcome.Saved.class, saved -> assertThat(saved.receipt()).isEqualTo(receipt));
+  }
+
   @Test
   @KnownBug(value = "restore-forgets-a-watcher-that-is-away", fails = "saved without it")
   void aRestoredClusterKnowsOfAWatcherThatIsAway() throws Exception {
@@ -541,13 +567,8 @@ class ChipManifestsEndToEndTest {
     client.post("/v1/watchers?offer=7,0&folder=raft:/inbox", Duration.ofMinutes(1)).succeeded();
     sendElsewhere(1, Optional.empty(), 0, 1, 2, 3).join();
     succeeds("backup", dir.resolve("backup"), "--dir", home);
-    client.close();
-    cluster.close();
-    home = dir.resolve("restored");
-    cluster = TestCluster.create(home, 1, Map.of());
-    succeeds("restore", dir.resolve("backup"), "--reopen", "--dir", home);
-    cluster.local().start();
-    client = cluster.client();
+    restoreTheBackup();
+    succeeds("reopen", "--dir", home);
 
     var _ = sendElsewhere(2, Optional.empty(), 0, 1, 2);
     Await.until("it has waited", () -> hasWaited(2, 30));

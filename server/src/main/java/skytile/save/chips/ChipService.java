@@ -37,6 +37,7 @@ import skytile.save.ledger.RowQuery;
 import skytile.save.ledger.SaveRequests;
 import skytile.save.ledger.Skips;
 import skytile.save.ledger.SurveyDeclarations;
+import skytile.save.ledger.Terms;
 import skytile.world.Disk;
 import skytile.world.World;
 
@@ -243,7 +244,20 @@ public final class ChipService {
                     : stateMachine.whenCurrent(() -> judge(sent)));
   }
 
+  /**
+   * A sender that died while it waited has no receipt. Its chips may join those that do have it,
+   * since they are then saved only if all add up to what that names.
+   */
   private CompletableFuture<Standing> judge(ChipHeading sent) {
+    Terms own = sent.terms();
+    Optional<UploadReceipt> theirs =
+        own.receipt().isEmpty() && stateMachine.ledger().timelines().awaitsReopen()
+            ? gatherings.receiptOf(sent.heading())
+            : Optional.empty();
+    return judge(sent, theirs.map(own::withReceipt).orElse(own));
+  }
+
+  private CompletableFuture<Standing> judge(ChipHeading sent, Terms terms) {
     long id = sent.heading().id();
     // The register's view has only decided exposures.
     CompletableFuture<List<ExposureRecord>> rows =
@@ -253,11 +267,11 @@ public final class ChipService {
     return rows.thenCompose(
         found -> {
           Optional<ExposureRecord> saved = found.stream().findFirst();
-          ExposureRecord whole = saved.orElseGet(() -> standIn(sent));
+          ExposureRecord whole = saved.orElseGet(() -> standIn(sent, terms));
           return saves
               .foresee(
                   new SaveRequests.CheckSave(
-                      whole, sent.previous(), sent.jump(), Optional.of(sent.terms())))
+                      whole, sent.previous(), sent.jump(), Optional.of(terms)))
               .thenApply(
                   why ->
                       new Standing(
@@ -266,7 +280,7 @@ public final class ChipService {
   }
 
   /** The exposure that these chips will be part of, as far as that is known. */
-  private static ExposureRecord standIn(ChipHeading sent) {
+  private static ExposureRecord standIn(ChipHeading sent, Terms terms) {
     Heading of = sent.heading();
     ExposureRecord blank = ExposureRecord.of(Exposure.blank(of.id(), of.mjd(), of.band(), 0), 0);
     return new ExposureRecord(
@@ -274,7 +288,7 @@ public final class ChipService {
         of.mjd(),
         of.band(),
         0,
-        sent.terms().receipt().map(UploadReceipt::content).orElse(blank.hash()),
+        terms.receipt().map(UploadReceipt::content).orElse(blank.hash()),
         blank.footprint(),
         blank.recipe());
   }

@@ -28,6 +28,7 @@ import skytile.exposure.Coverage;
 import skytile.exposure.DeclaredCamera;
 import skytile.exposure.Exposure;
 import skytile.exposure.Heading;
+import skytile.exposure.UploadReceipt;
 import skytile.limit.MemoryShare;
 import skytile.save.access.ClusterLedger;
 import skytile.save.access.ClusterStatus.WaitingExposure;
@@ -166,6 +167,14 @@ final class Gatherings {
     this.senders = senders;
     this.watch = new Watch(loop);
     this.watchers = senders.watchers;
+  }
+
+  /** The one that other chips of this exposure wait with. */
+  Optional<UploadReceipt> receiptOf(Heading heading) {
+    return open.stream()
+        .filter(it -> it.chips.isFor(heading))
+        .flatMap(it -> it.chips.terms().receipt().stream())
+        .findFirst();
   }
 
   /** Notes that chips are in transit, which the ledger would admit. */

@@ -140,4 +140,9 @@ public record Terms(
     return "exposure %s, or one before it, is not saved as the receipt in previousReceipt names it.%spreviousReceipt="
         .formatted(previous.exposureId(), REMEDY);
   }
+
+  public Terms withReceipt(UploadReceipt other) {
+    return new Terms(
+        columns, Optional.of(other), previousReceipt, declarations, uploadDeclarations);
+  }
 }
