@@ -62,6 +62,6 @@ So such a position is refused only while it lies past the end, or [if the client
 
 - A program that itself keeps a high offset of 5.0.0 as a double can miss up to half the spacing of doubles, as above.
 - Ranges that know nothing of each other are kept apart by chance. Two restores of one backup share a slot once in 1,024 if their clocks show the same time to within the dial's precision, and once in 262,144 if both are behind. A large topic spans many slots, which raises both.
-- A refused consumer may ask on another connection, or another node. [All nodes now hear of a refusal](bugs/forgotten-group-still-skips.md), and that file says when it is still lost.
+- A refused consumer may ask on another connection, or another node. [All nodes now hear of a refusal](bugs/forgotten-group-still-skips.md), and [another file](bugs/refused-consumer-is-told-a-wrong-end.md) says when it is still lost.
 - A mirror whose file `topics` is damaged does not know where its own topics lay. It makes them anew at the high offsets of 5.0.0, since lower ones in the same timeline would be dropped as repeats. We missed that at first, and an older test then failed in some runs. A mirror that starts on an empty folder under 4.1 may still draw lower ones.
 - The survey forgets removed declarations after 512 KiB of them. A topic that is then made again may lie lower than one of 5.0.0.

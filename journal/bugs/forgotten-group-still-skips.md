@@ -20,7 +20,7 @@ Clients on one machine may share an id, as librdkafka's do. Each is told the low
 **Cost.** A new request among nodes, for which a refusal waits up to 1 s. Nodes of 5.0.0 decline it. Each node keeps up to 32,768 refusals for 30 minutes, in which a client that looks the same, and asks only for the end, may be told the earlier one.
 A new group under `latest` may now start up to 90 days back. A member whose program chooses its own start when `committed` gives none starts by `auto.offset.reset`, and under `latest` so skips what came before the copy.
 
-**Open in part.** A refused client goes to the true end, and logs that, if before its question it changes its address, stays away for 30 minutes, or meets only a node that has started since. A mirror is such a node after a restart. `RestoredGroupsTest.norDoesOneWhoseNodesAllStartAgainJustThen` is expected to fail.
+**Since then** [the stand-ins have gone](../commits-at-a-fork.md#why-the-stand-ins-lost). Every forgotten group is told the beginning and is never refused, which ends this bug. The shared refusals stay for an offset past the end, where [a part is open](refused-consumer-is-told-a-wrong-end.md).
 
-**Test.** In `RestoredGroupsTest`, `aConsumerWhoseNodeDiesAfterTheRefusalSkipsNothing` and `aForgottenGroupThatAssignsItsOwnPartitionsGetsItsDue`. Also `RefusalsTest`, and `CommitCopyTest` for the hours. `whoeverOnlyLooksSeesNoCommitAndTheTrueEnd` demanded that a consumer without members see no commit, which was the second cause, and now asks that of a tool.
+**Test.** In `RestoredGroupsTest`, `aConsumerWhoseNodeDiesAfterTheRefusalSkipsNothing` and `aForgottenGroupThatAssignsItsOwnPartitionsGetsEveryAlert`. Also `RefusalsTest`, and `CommitCopyTest` for the hours. `whoeverOnlyLooksSeesNoCommitAndTheTrueEnd` demanded that a consumer without members see no commit, which was the second cause, and now asks that of a tool.
 The run on real nodes then gave 600 in each case, while `assign` still had a stand-in, also to a kafka-python whose node was killed at its refusal.

@@ -11,3 +11,5 @@
 **Cost.** Up to nine bytes for each group. For [some time](forgotten-group-still-skips.md) after a fork, such a group under `latest` gets all of a partition that it has never committed, even if it joined just before the copy.
 
 **Test.** `RestoredGroupsTest.aGroupThatWasBehindWithNoCommitAtTheCopyGetsItsBacklog`, and `CommitCopyTest` for mirrors and a second restore.
+
+**Since then** [the stand-ins have gone](../commits-at-a-fork.md#why-the-stand-ins-lost), and every such group starts at the beginning. So the hashes have gone too, with their test in `CommitCopyTest`.

@@ -11,3 +11,5 @@
 **Cost.** In high topics they cover at least 32 times as many offsets, which a forgotten timeline meets only if it forked within some milliseconds of the newest.
 
 **Test.** The seeded `StandInsTest`. The other deleted test is back as well, in `NumberedNoticesTest`, and passes with no change to the code.
+
+**Since then** [the stand-ins have gone](../commits-at-a-fork.md#why-the-stand-ins-lost), and every such group starts at the beginning. `StandInsTest` went with them.

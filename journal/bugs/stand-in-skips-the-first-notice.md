@@ -9,3 +9,5 @@
 **Cost.** Such a group gets the first notice again. It got all the others already.
 
 **Test.** `NumberedNoticesTest.aForgottenGroupGetsTheForkAfterTheExposureAtWhichCommitsWereCopied`.
+
+**Since then** [the stand-ins have gone](../commits-at-a-fork.md#why-the-stand-ins-lost), and every such group starts at the beginning. The test is now `aForgottenGroupGetsTheNoticeOfTheFork`.

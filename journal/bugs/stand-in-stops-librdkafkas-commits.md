@@ -20,3 +20,5 @@ Alerts from before the fork reach such a group under the new timeline's offsets 
 
 **Test.** `RestoredGroupsTest.aForgottenGroupOfLibrdkafkaGetsItsDueAndCanCommitFromItsFirstAlert` expects all since the copy again, and checks the commits. On real nodes, librdkafka 2.14.1 with both group protocols got its due under both policies, in a survey that 5.1 founded and in one from 5.0.0.
 Two tests went with the code that they tested: that a stand-in near 2⁶³ survives a double, and that one of `notices` leads to its start. That topic now has none. [Both are back](rounded-stand-in-skips-exposures.md), and the first found a bug.
+
+**Since then** [the stand-ins have gone](../commits-at-a-fork.md#why-the-stand-ins-lost), and every such group starts at the beginning. The test expects that, and still checks the commits.

@@ -6,8 +6,8 @@
 
 **Cause.** The commits were only in the log, which neither a backup nor a mirror holds. The group was new, and the stock default starts at the end.
 
-**Fix.** Backups and mirrors copy the commits, and the founding entry carries them. A group that the copy lacks starts where neither reset policy skips. [The design](../commits-at-a-fork.md) has the options, and what remains.
+**Fix.** Backups and mirrors copy the commits, and the founding entry carries them. A group that the copy lacks starts at the beginning. [The design](../commits-at-a-fork.md) has the options, and what remains.
 
-**Cost.** A new file `commits` in a mirror, one for each day in a backup, two routes, a request among nodes, and a field in the founding entry. A mirror asks twice a second. For [some time](forgotten-group-still-skips.md) after a fork, a new group under `latest` gets the alerts since the copy.
+**Cost.** A new file `commits` in a mirror, one for each day in a backup, two routes, a request among nodes, and a field in the founding entry. A mirror asks twice a second. For [some time](forgotten-group-still-skips.md) after a fork, a new group under `latest` gets the whole topic.
 
 **Test.** `CommitsAtForksEndToEndTest`, `RestoredGroupsTest`, the seeded `CommitCopyTest`, and `ForgottenGroupsTest` for a go-on.

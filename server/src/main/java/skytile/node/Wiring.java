@@ -108,9 +108,7 @@ public final class Wiring {
   private static List<CoordinatorState.Entry> commitsOf(BackupContents contents, Disk shards) {
     return contents.fork().isEmpty()
         ? List.of()
-        : CommitCopy.read(shards)
-            .orElse(CommitCopy.NONE)
-            .toFound(contents.through(), System.currentTimeMillis());
+        : CommitCopy.read(shards).orElse(CommitCopy.NONE).toFound(System.currentTimeMillis());
   }
 
   /** Without {@code contents}, a load would otherwise found an empty survey for good. */

@@ -19,9 +19,4 @@ public interface PartitionOffsets {
 
   /** The first exposure at or after a time that has a record in the partition. */
   Optional<InExposure> firstFrom(int part, long millis);
-
-  /** Empty unless the offset is one of the {@link StandIns}. */
-  default Optional<SafeEnds> ofStandIn(int part, long offset) {
-    return Optional.empty();
-  }
 }

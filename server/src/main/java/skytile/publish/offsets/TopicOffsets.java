@@ -3,13 +3,11 @@ package skytile.publish.offsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import skytile.publish.offsets.OffsetPlace.InExposure;
 import skytile.publish.offsets.OffsetPlace.InGap;
 import skytile.world.Bisection;
 import skytile.world.Invariants;
-import skytile.world.Unavailable;
 
 /**
  * The offsets of a topic's partitions, as of one moment. They are a function of the topic's origin,
@@ -26,21 +24,15 @@ public final class TopicOffsets implements PartitionOffsets {
   private final TopicCounts counts;
   private final TopicOrigin origin;
   private final List<OffsetRange> ranges;
-  private final StandIns standIns;
 
   /** For each range whose fork the counts have reached, the rank at which each part enters it. */
   private final List<long[]> firstRanks;
 
   private TopicOffsets(
-      TopicCounts counts,
-      TopicOrigin origin,
-      List<OffsetRange> ranges,
-      StandIns standIns,
-      List<long[]> known) {
+      TopicCounts counts, TopicOrigin origin, List<OffsetRange> ranges, List<long[]> known) {
     this.origin = origin;
     this.counts = counts;
     this.ranges = ranges;
-    this.standIns = standIns;
     firstRanks = new ArrayList<>(known);
     for (OffsetRange range : ranges.subList(known.size(), ranges.size())) {
       if (range.afterExposure() <= counts.through()) {
@@ -55,8 +47,7 @@ public final class TopicOffsets implements PartitionOffsets {
       CountFiles files, int parts, TopicOrigin origin, Ancestry ancestry) {
     List<OffsetRange> ranges = OffsetRange.of(origin, ancestry);
     TopicCounts counts = TopicCounts.open(files, parts, origin.firstExposureIn(ancestry), ancestry);
-    return new TopicOffsets(
-        counts, origin, ranges, StandIns.of(origin, ancestry), List.of(new long[parts]));
+    return new TopicOffsets(counts, origin, ranges, List.of(new long[parts]));
   }
 
   /**
@@ -68,7 +59,7 @@ public final class TopicOffsets implements PartitionOffsets {
     long fromMillis =
         counts.isEmpty() ? origin.fromMillis().orElse(Long.MIN_VALUE) : Long.MIN_VALUE;
     List<ExposureCount> due = more.stream().dropWhile(it -> it.millis() < fromMillis).toList();
-    return new TopicOffsets(counts.plus(due, through), origin, ranges, standIns, firstRanks);
+    return new TopicOffsets(counts.plus(due, through), origin, ranges, firstRanks);
   }
 
   /** The next pages from this one on, with the one in memory if they reach it. */
@@ -91,7 +82,7 @@ public final class TopicOffsets implements PartitionOffsets {
       before = known.through();
       known = known.withCopies(source.apply(known.fullPages()), ancestry);
     }
-    return new TopicOffsets(known, origin, ranges, standIns, firstRanks);
+    return new TopicOffsets(known, origin, ranges, firstRanks);
   }
 
   /** Whether they must be opened again, so that counting goes on from a page that was damaged. */
@@ -149,19 +140,6 @@ public final class TopicOffsets implements PartitionOffsets {
     return range == firstRanks.size()
         ? Optional.empty()
         : Optional.of(exposureOf(range, part, rank));
-  }
-
-  @Override
-  public Optional<SafeEnds> ofStandIn(int part, long offset) {
-    OptionalLong after = standIns.exposureOf(offset);
-    if (after.isEmpty() || !(find(part, offset) instanceof InGap)) {
-      return Optional.empty();
-    }
-    if (after.getAsLong() > counts.through()) {
-      throw new Unavailable("this node is still counting the topic's past");
-    }
-    long rank = counts.totalsThrough(after.getAsLong())[part];
-    return Optional.of(new SafeEnds(standIns.rangeStart(), standIns.rangeStart() + rank));
   }
 
   private InExposure exposureOf(int range, int part, long rank) {

@@ -3,7 +3,6 @@ package skytile.publish.topic;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -15,7 +14,6 @@ import skytile.publish.offsets.CountFiles;
 import skytile.publish.offsets.ExposureCount;
 import skytile.publish.offsets.PageFolder;
 import skytile.publish.offsets.PartitionOffsets;
-import skytile.publish.offsets.StandIns;
 import skytile.publish.offsets.TopicOffsets;
 import skytile.publish.pull.PartCounts;
 import skytile.publish.pull.Pull;
@@ -131,11 +129,6 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
   @Override
   public boolean isBehind(PartitionOffsets known) {
     return known.countedThrough() < survey.lastHeard();
-  }
-
-  @Override
-  public OptionalLong standIn(Ancestry ancestry, long exposureId) {
-    return StandIns.of(definition.origin(), ancestry).after(exposureId);
   }
 
   @Override

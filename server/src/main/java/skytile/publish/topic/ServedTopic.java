@@ -1,12 +1,9 @@
 package skytile.publish.topic;
 
-import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import skytile.limit.Holder;
-import skytile.publish.offsets.Ancestry;
 import skytile.publish.offsets.PartitionOffsets;
-import skytile.publish.offsets.StandIns;
 
 /** A topic on this node. Any thread may use it. */
 public interface ServedTopic {
@@ -28,11 +25,6 @@ public interface ServedTopic {
 
   /** Whether this node knows of an exposure that those offsets have yet to count. */
   boolean isBehind(PartitionOffsets offsets);
-
-  /** As in {@link StandIns#after}. It needs no counts. */
-  default OptionalLong standIn(Ancestry ancestry, long exposureId) {
-    return OptionalLong.empty();
-  }
 
   /** The client counts in the node's limits on streams. */
   RecordReader reader(int partition, Holder client);

@@ -12,7 +12,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import skytile.publish.offsets.Ancestry;
 import skytile.publish.offsets.CountFiles;
 import skytile.publish.pull.Subscriptions;
 
@@ -120,11 +119,6 @@ public final class ServedTopics implements AutoCloseable {
     return all().stream()
         .flatMap(it -> it instanceof CountedTopic topic ? topic.trouble().stream() : Stream.empty())
         .max(Comparator.comparing(CountingProgress.Trouble::isStuck));
-  }
-
-  /** As in {@link SurveyHistory#ancestry}. */
-  public CompletableFuture<Ancestry> ancestry() {
-    return survey.ancestry();
   }
 
   /** As in {@link SurveyHistory#lastDecided}. */

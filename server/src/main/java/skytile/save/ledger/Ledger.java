@@ -499,7 +499,7 @@ public final class Ledger {
       if (has(FeatureLevel.CORRECTIONS)
           && now.id() != before
           && now.cause() == SurveyTimeline.Cause.GO_ON) {
-        consumers.impose(GroupDoubt.of(consumers, lastDecided()).entry());
+        consumers.impose(GroupDoubt.BEGUN.entry());
       }
     }
   }

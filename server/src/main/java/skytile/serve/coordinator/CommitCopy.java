@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import skytile.save.consumers.CoordinatorState;
 import skytile.save.consumers.CoordinatorState.Entry;
 import skytile.save.consumers.GroupDoubt;
 import skytile.serve.backup.BackupContents;
@@ -25,20 +24,13 @@ import skytile.world.Disk;
  * join again. An old copy only makes consumers repeat alerts.
  *
  * @param timeline the survey's, when the copy was made
- * @param knownThrough a group that is missing here began after this exposure was decided
- * @param olderGroups as in {@link GroupDoubt}: all that the survey had, with or without a commit
  */
-public record CommitCopy(
-    long timeline,
-    long knownThrough,
-    List<Long> olderGroups,
-    List<GroupCommits> groups,
-    List<SealedCommits> sealed) {
+public record CommitCopy(long timeline, List<GroupCommits> groups, List<SealedCommits> sealed) {
   /** In a mirror's folder, and beside the contents of restored shards. A backup has a folder. */
   public static final String FILE = BackupContents.COMMITS_FILE;
 
   /** Stands in for a copy that was never made, as in a backup of release 5.0. */
-  public static final CommitCopy NONE = new CommitCopy(0, 0, List.of(), List.of(), List.of());
+  public static final CommitCopy NONE = new CommitCopy(0, List.of(), List.of());
 
   /** Those of the group with this stored id. */
   public record GroupCommits(String id, List<Commit> commits) {
@@ -59,15 +51,10 @@ public record CommitCopy(
     return id.startsWith("/secret-");
   }
 
-  /** From the entries of a store, at a moment when this exposure was the last decided one. */
-  static CommitCopy of(long timeline, long lastDecided, List<Entry> entries) {
-    var state = new CoordinatorState();
-    state.put(entries.stream().filter(it -> !GroupEntries.isKafkas(it)).toList());
-    GroupDoubt doubt = GroupDoubt.of(state, lastDecided);
+  /** From the entries of a store. */
+  static CommitCopy of(long timeline, List<Entry> entries) {
     var sealed = entries.stream().filter(GroupEntries::isSealed).map(GroupEntries::sealedOf);
-    return new CommitCopy(
-            timeline, doubt.afterExposure(), doubt.olderGroups(), List.of(), sealed.toList())
-        .plus(entries);
+    return new CommitCopy(timeline, List.of(), sealed.toList()).plus(entries);
   }
 
   /** Empty if the folder has none. */
@@ -110,8 +97,7 @@ public record CommitCopy(
               .ifPresent(it -> commits.addAll(it.open(id).commits()));
           all.add(new GroupCommits(id, lowestOf(commits)));
         });
-    List<Long> older = GroupDoubt.withGroupsOf(entries, olderGroups);
-    return new CommitCopy(timeline, knownThrough, older, all, List.copyOf(unopened.values()));
+    return new CommitCopy(timeline, all, List.copyOf(unopened.values()));
   }
 
   private static List<Commit> lowestOf(List<Commit> commits) {
@@ -127,22 +113,20 @@ public record CommitCopy(
         groups.stream().filter(it -> !it.isOpenToAll()).map(SealedCommits::of);
     return new CommitCopy(
         timeline,
-        knownThrough,
-        olderGroups,
         groups.stream().filter(GroupCommits::isOpenToAll).toList(),
         Stream.concat(sealed.stream(), closed)
             .sorted(Comparator.comparing(SealedCommits::tag))
             .toList());
   }
 
-  /** What the store of a cluster begins with that is restored or promoted at this exposure. */
-  public List<Entry> toFound(long lastExposure, long nowMillis) {
+  /** What the store of a cluster begins with that is restored or promoted. */
+  public List<Entry> toFound(long nowMillis) {
     List<Entry> entries = new ArrayList<>();
     for (GroupCommits group : groups) {
       group.commits().forEach(it -> entries.add(GroupEntries.entryOf(group.id(), it, nowMillis)));
     }
     sealed.forEach(it -> entries.add(GroupEntries.entryOf(it)));
-    entries.add(GroupDoubt.begun(Math.min(knownThrough, lastExposure), olderGroups).entry());
+    entries.add(GroupDoubt.BEGUN.entry());
     return entries;
   }
 }

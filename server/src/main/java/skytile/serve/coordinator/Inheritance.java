@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import skytile.save.consumers.CoordinatorState.Entry;
-import skytile.save.consumers.GroupDoubt;
 import skytile.serve.coordinator.CommitCopy.GroupCommits;
 
 /**
@@ -41,10 +40,10 @@ public final class Inheritance {
     }
   }
 
-  /** It lasts as long as that group would have been kept unused, had the copy had it. */
-  public Optional<GroupDoubt> doubtAbout(String group) {
+  /** The doubt lasts as long as that group would have been kept unused, had the copy had it. */
+  public boolean mayHaveForgotten(String group) {
     Duration life = GroupAdmission.capOf(GroupEntries.loginOf(group)).life();
-    return log.doubt().filter(it -> it.isYoungerThan(life));
+    return log.doubt().filter(it -> it.isYoungerThan(life)).isPresent();
   }
 
   /** Also deletes those of the unused groups that are still sealed. */

@@ -19,8 +19,8 @@ public final class LoggedCommits implements Supplier<Optional<CommitCopy>> {
   /** A quorum read, so it has every commit that was answered before. */
   public record GetCommits() implements Request.Query<StoredCommits> {}
 
-  /** The store's entries, with only the keys of members, and how far the survey had then come. */
-  public record StoredCommits(long timeline, long lastDecided, List<Entry> entries) {}
+  /** The store's offsets and sealed groups, and the timeline that the survey then had. */
+  public record StoredCommits(long timeline, List<Entry> entries) {}
 
   private final ClusterLedger ledger;
 
@@ -38,19 +38,14 @@ public final class LoggedCommits implements Supplier<Optional<CommitCopy>> {
       return Optional.empty();
     }
     StoredCommits stored = Call.await(ledger.askLeader(new GetCommits()));
-    return Optional.of(CommitCopy.of(stored.timeline(), stored.lastDecided(), stored.entries()));
+    return Optional.of(CommitCopy.of(stored.timeline(), stored.entries()));
   }
 
   private static StoredCommits read(Ledger ledger) {
     return new StoredCommits(
         ledger.timelines().current().id(),
-        ledger.lastDecided(),
-        ledger.consumers().whole().entries().stream().map(LoggedCommits::neededOf).toList());
-  }
-
-  private static Entry neededOf(Entry entry) {
-    return GroupEntries.isOffset(entry) || !GroupEntries.isKafkas(entry)
-        ? entry
-        : new Entry(entry.key(), Optional.empty());
+        ledger.consumers().whole().entries().stream()
+            .filter(it -> GroupEntries.isOffset(it) || GroupEntries.isSealed(it))
+            .toList());
   }
 }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -128,16 +127,18 @@ record CommitAnswers(KafkaFront front, LoginsGroups groups) {
     if (found.errorCode() != Errors.NONE.code()) {
       return OffsetFetchResponse.groupError(asked, Errors.forCode(found.errorCode()), version);
     }
-    ToLongFunction<String> uncommitted =
-        ForgottenGroups.startOf(own.groupId(), found, front, groups);
+    boolean mayBeForgotten = groups.coordinator().inheritance().mayHaveForgotten(own.groupId());
     for (var topic : found.topics()) {
-      long none = uncommitted.applyAsLong(topic.name());
       for (var it : topic.partitions()) {
-        it.setCommittedOffset(
-            it.committedOffset() < 0
-                ? none
-                : resumptionOf(
-                    own.groupId(), topic.name(), it.partitionIndex(), it.committedOffset()));
+        if (it.committedOffset() >= 0) {
+          it.setCommittedOffset(
+              resumptionOf(own.groupId(), topic.name(), it.partitionIndex(), it.committedOffset()));
+        } else {
+          it.setCommittedOffset(
+              mayBeForgotten
+                  ? Resumption.ofForgotten(front, topic.name(), it.partitionIndex())
+                  : OffsetFetchResponse.INVALID_OFFSET);
+        }
       }
     }
     return found.setGroupId(asked.groupId());

@@ -1,6 +1,7 @@
 package skytile.serve.kafka;
 
 import java.util.Optional;
+import java.util.function.Function;
 import skytile.publish.offsets.OffsetPlace;
 import skytile.publish.offsets.PartitionOffsets;
 import skytile.publish.offsets.RoundedOffsets;
@@ -17,21 +18,39 @@ final class Resumption {
    * gap means the same as the gap's end, but tools would count the gap as lag.
    */
   static long ofCommit(KafkaFront front, String topic, int partition, long offset) {
+    return offset < 0
+        ? offset
+        : ask(front, topic, partition, it -> pastGap(it, partition, offset)).orElse(offset);
+  }
+
+  /**
+   * What a group with no commit is told while it may be one that a fork has forgotten. No request
+   * names its policy, or tells it from a new group, so only the beginning skips nothing.
+   *
+   * <p>Zero leads there too, but lies out of range for a client that first checks it against the
+   * ends. So it is only for a topic whose start this node cannot tell yet.
+   */
+  static long ofForgotten(KafkaFront front, String topic, int partition) {
+    return ask(front, topic, partition, PartitionOffsets::start).orElse(0L);
+  }
+
+  /** Empty if this node lacks the partition, or has yet to count it. */
+  private static Optional<Long> ask(
+      KafkaFront front, String topic, int partition, Function<PartitionOffsets, Long> question) {
     try {
       return front
           .find(topic, partition)
-          .filter(_ -> offset >= 0)
-          .map(it -> pastGap(it.offsetsThrough(0, System.nanoTime()), partition, offset))
-          .orElse(offset);
+          .map(it -> it.offsetsThrough(0, System.nanoTime()))
+          .map(question);
     } catch (Unavailable notCounted) {
-      return offset;
+      return Optional.empty();
     }
   }
 
-  /** Empty unless a fetch at this offset is refused: a stand-in, or one past the end. */
+  /** Empty unless a fetch at this offset is refused, since it lies past the end. */
   static Optional<SafeEnds> ofRefused(PartitionOffsets offsets, int partition, long offset) {
     if (offset <= offsets.end(partition)) {
-      return offsets.ofStandIn(partition, offset);
+      return Optional.empty();
     }
     long meant = RoundedOffsets.lowestMeant(offset);
     long start = offsets.start();
@@ -43,7 +62,6 @@ final class Resumption {
   private static long pastGap(PartitionOffsets offsets, int partition, long offset) {
     return offsets.find(partition, offset) instanceof OffsetPlace.InGap(long next)
             && offset >= Math.min(offsets.start(), TopicOffsets.LOWEST_DRAWN)
-            && offsets.ofStandIn(partition, offset).isEmpty()
         ? next
         : offset;
   }

@@ -24,15 +24,14 @@ class ForgottenGroupsTest {
 
     ledger.beginTimeline(GO_ON);
 
-    assertThat(GroupDoubt.in(ledger.consumers())).contains(GroupDoubt.begun(0, List.of()));
+    assertThat(GroupDoubt.in(ledger.consumers())).contains(GroupDoubt.BEGUN);
     Write late = new Write(7, 1, List.of());
     ledger.consumers().apply(late);
     assertThat(ledger.consumers().hasCounted(late)).isFalse();
 
-    ledger.consumers().put(List.of(GroupDoubt.begun(0, List.of()).anHourLater().entry()));
+    ledger.consumers().put(List.of(GroupDoubt.BEGUN.anHourLater().entry()));
     ledger.beginTimeline(GO_ON);
-    assertThat(GroupDoubt.in(ledger.consumers()))
-        .contains(GroupDoubt.begun(0, List.of()).anHourLater());
+    assertThat(GroupDoubt.in(ledger.consumers())).contains(GroupDoubt.BEGUN.anHourLater());
   }
 
   @Test

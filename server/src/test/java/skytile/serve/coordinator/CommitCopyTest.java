@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import skytile.limit.MemoryShare;
 import skytile.save.consumers.CoordinatorState;
 import skytile.save.consumers.CoordinatorState.Entry;
-import skytile.save.consumers.GroupDoubt;
 import skytile.serve.coordinator.CommitCopy.Commit;
 import skytile.store.CorruptData;
 import skytile.wire.Envelope;
@@ -44,21 +43,21 @@ class CommitCopyTest {
           log.put(GroupEntries.entryOf(group, commit, 0));
           owed.computeIfAbsent(group, _ -> new HashMap<>()).put(commit.partition(), commit);
         } else {
-          CommitCopy copy = CommitCopy.of(1, step, entriesOf(log));
+          CommitCopy copy = CommitCopy.of(1, entriesOf(log));
           for (int mirrors = random.nextInt(3); mirrors > 0; mirrors--) {
             copy = copy.forStrangers();
             assertThat(new String(Envelope.encode(copy), ISO_8859_1))
                 .doesNotContain("fink", "lasair", "7f3a");
           }
           copy.write(disk);
-          log = logOf(CommitCopy.read(disk).orElseThrow().toFound(step, 0));
+          log = logOf(CommitCopy.read(disk).orElseThrow().toFound(0));
         }
       }
 
       for (String group : GROUPS) {
         open(log, group);
       }
-      CommitCopy last = CommitCopy.of(1, 30, entriesOf(log));
+      CommitCopy last = CommitCopy.of(1, entriesOf(log));
       assertThat(last.sealed()).isEmpty();
       assertThat(last.groups())
           .hasSameSizeAs(owed.keySet())
@@ -69,7 +68,7 @@ class CommitCopyTest {
   @Test
   void aGroupOfBothTheMirrorAndTheSurveyKeepsTheLowerOffsets() {
     CommitCopy survey =
-        CommitCopy.of(1, 5, List.of(entry("fink/g", 0, 10), entry("fink/g", 1, 20))).forStrangers();
+        CommitCopy.of(1, List.of(entry("fink/g", 0, 10), entry("fink/g", 1, 20))).forStrangers();
 
     CommitCopy both = survey.plus(List.of(entry("fink/g", 0, 15), entry("fink/g", 1, 15)));
 
@@ -79,13 +78,13 @@ class CommitCopyTest {
 
   @Test
   void aDoubtOutlastsTheNextRestoreAndEndsOnlyOnceAnUnusedGroupWouldHaveGone() {
-    List<Entry> first = CommitCopy.of(1, 5, List.of()).toFound(7, 0);
-    CoordinatorLog log = logOf(CommitCopy.of(2, 9, first).toFound(9, 0));
+    List<Entry> first = CommitCopy.of(1, List.of()).toFound(0);
+    CoordinatorLog log = logOf(CommitCopy.of(2, first).toFound(0));
     Inheritance inheritance = new Inheritance(log, _ -> {});
 
     for (int hour = 0; hour < GroupAdmission.DECLARED.life().toHours(); hour++) {
-      assertThat(inheritance.doubtAbout("fink/g")).map(GroupDoubt::afterExposure).contains(5L);
-      assertThat(inheritance.doubtAbout("/g").isPresent())
+      assertThat(inheritance.mayHaveForgotten("fink/g")).isTrue();
+      assertThat(inheritance.mayHaveForgotten("/g"))
           .as("for an anonymous group, after %s hours", hour)
           .isEqualTo(hour < GroupAdmission.ANONYMOUS.life().toHours());
       inheritance.passAnHour(List.of());
@@ -95,27 +94,15 @@ class CommitCopyTest {
   }
 
   @Test
-  void everyGroupThatACopyHasSeenMayBeOwedThePastAlsoAfterTheNextRestore() {
-    CommitCopy survey = CommitCopy.of(1, 5, List.of(entry("fink/g", 0, 10))).forStrangers();
-    List<Entry> first = survey.plus(List.of(entry("/of-the-mirror", 0, 3))).toFound(7, 0);
-
-    GroupDoubt doubt = logOf(CommitCopy.of(2, 9, first).toFound(9, 0)).doubt().orElseThrow();
-
-    assertThat(List.of("fink/g", "/of-the-mirror", "/g"))
-        .map(doubt::beganAfter)
-        .containsExactly(0L, 0L, 5L);
-  }
-
-  @Test
   void aMirrorReplacesADamagedCopyAndTakesNoneOfAnotherTimeline() {
     disk.write(CommitCopy.FILE, new byte[20]);
-    var upstream = new ArrayList<>(List.of(CommitCopy.of(1, 5, List.of(entry("/g", 0, 10)))));
+    var upstream = new ArrayList<>(List.of(CommitCopy.of(1, List.of(entry("/g", 0, 10)))));
     var mirror =
         new MirroredCommits(disk, _ -> Envelope.encode(upstream.getLast()), () -> Optional.of(1L));
     assertThatThrownBy(mirror::get).isInstanceOf(CorruptData.class);
 
     var _ = mirror.fetch();
-    upstream.add(CommitCopy.of(2, 0, List.of()));
+    upstream.add(CommitCopy.of(2, List.of()));
     var _ = mirror.fetch();
 
     assertThat(mirror.get()).contains(upstream.getFirst());
@@ -125,13 +112,15 @@ class CommitCopyTest {
   void aBackupGivesItsNewestCopyAndNoneOfOneThatNeverEnded(@TempDir Path backup) throws Exception {
     assertThat(CommitBackups.read(backup, 9)).isEqualTo(CommitCopy.NONE);
     for (long through : List.of(9L, 10L, 30L)) {
-      CommitCopy copy = CommitCopy.of(1, through, List.of(entry("/g", 0, through)));
+      CommitCopy copy = CommitCopy.of(1, List.of(entry("/g", 0, through)));
       CommitBackups.update(backup, through, _ -> Envelope.encode(copy));
     }
     CommitBackups.update(backup, 20, _ -> new byte[0]);
 
-    assertThat(CommitBackups.read(backup, 20).knownThrough()).isEqualTo(10);
-    assertThat(CommitBackups.read(backup, 30).knownThrough()).isEqualTo(30);
+    assertThat(CommitBackups.read(backup, 20))
+        .isEqualTo(CommitCopy.of(1, List.of(entry("/g", 0, 10))));
+    assertThat(CommitBackups.read(backup, 30))
+        .isEqualTo(CommitCopy.of(1, List.of(entry("/g", 0, 30))));
   }
 
   private CoordinatorLog logOf(List<Entry> entries) {

@@ -44,6 +44,7 @@ public final class MadeUpSurvey implements SurveyHistory, Subscriptions {
   private int alertPulls;
   private long servedByOthers;
   private int failingReads;
+  private boolean isDrawn;
 
   static long millisOf(long exposureId) {
     return (61_000 + exposureId - 40_587) * 86_400_000;
@@ -66,10 +67,15 @@ public final class MadeUpSurvey implements SurveyHistory, Subscriptions {
     awaited.complete(null);
   }
 
+  /** Later forks are of release 5.1, so that no commit looks rounded. */
+  synchronized void drawOffsets() {
+    isDrawn = true;
+  }
+
   /** Returns the new timeline's id. */
   synchronized long forkAfter(int exposureId) {
     long id = timelines.getLast().id() + 1;
-    timelines.add(new Ancestry.Start(id, exposureId, FIRST_MILLIS + id * 60_000, false));
+    timelines.add(new Ancestry.Start(id, exposureId, FIRST_MILLIS + id * 60_000, isDrawn));
     exposures.subList(exposureId, exposures.size()).clear();
     return id;
   }

@@ -1,14 +1,20 @@
 package skytile.serve.kafka;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -21,11 +27,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import skytile.publish.offsets.StandIns;
 import skytile.publish.offsets.TopicOrigin;
 import skytile.publish.topic.TopicDefinition;
 import skytile.publish.topic.ValueFormat;
-import skytile.save.consumers.GroupDoubt;
 import skytile.serve.coordinator.CommitCopy;
 import skytile.world.Await;
 import skytile.world.KnownBug;
@@ -44,21 +48,20 @@ class RestoredGroupsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "classic, latest, 3",
-    "consumer, latest, 3",
-    "classic, earliest, 1",
-    "consumer, earliest, 1"
+    "classic, latest",
+    "consumer, latest",
+    "classic, earliest",
+    "consumer, earliest",
+    "classic, none"
   })
-  void aForgottenGroupGetsAllThatItsPolicyCanHaveOwedIt(String protocol, String policy, int from)
+  void aForgottenGroupGetsEveryAlertUnderAnyPolicy(String protocol, String policy)
       throws Exception {
-    expose(4);
-    restore(2, 3);
-    expose(2);
+    exposeAroundARestore();
     try (var consumer =
         fronts.consumer(
             Map.of("group.id", "g", "group.protocol", protocol, "auto.offset.reset", policy))) {
       consumer.subscribe(List.of("alerts"));
-      assertHasAllFrom(new ConsumedRecords().readAtLeast((6 - from) * 60, consumer), from);
+      assertHasAllFrom(new ConsumedRecords().readAtLeast(5 * 60, consumer), 1);
     }
   }
 
@@ -75,14 +78,12 @@ class RestoredGroupsTest {
             "latest",
             "enable.auto.commit",
             false);
-    List<Long> atTheCopy;
     try (var consumer = fronts.consumer(settings)) {
       consumer.subscribe(List.of("alerts"));
       new ConsumedRecords().readToEnd(consumer);
       expose(3);
-      atTheCopy = GroupDoubt.withGroupsOf(fronts.store().entries(), List.of());
     }
-    restore(3, atTheCopy, 3);
+    restore(3);
     expose(1);
     try (var consumer = fronts.consumer(settings)) {
       consumer.subscribe(List.of("alerts"));
@@ -92,22 +93,16 @@ class RestoredGroupsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "alerts, latest, librdkafka, 3",
-    "alerts, earliest, librdkafka, 1",
-    "made-since, latest, librdkafka, 3",
-    "made-since, earliest, librdkafka, 1",
-    "alerts, latest, an-unknown-client, 1"
+    "alerts, latest, librdkafka",
+    "alerts, earliest, librdkafka",
+    "made-since, latest, librdkafka",
+    "made-since, earliest, librdkafka",
+    "alerts, latest, an-unknown-client"
   })
   void aForgottenGroupOfLibrdkafkaGetsItsDueAndCanCommitFromItsFirstAlert(
-      String topic, String policy, String software, int from) throws Exception {
-    expose(4);
-    restore(2, 3);
-    expose(2);
-    var now = new TopicOrigin.Making(survey.ancestry().join(), 5, 1_800_009_000_000L, 1);
-    TopicOrigin origin = TopicOrigin.of(now, 1, List.of(), Optional.empty());
-    fronts.serve(
-        TopicDefinition.ALERTS,
-        new TopicDefinition("made-since", 8, origin, Optional.empty(), true, ValueFormat.AVRO));
+      String topic, String policy, String software) throws Exception {
+    exposeAroundARestore();
+    serveATopicMadeSince();
     List<String> options =
         List.of(
             "-Xauto.offset.reset=" + policy,
@@ -125,9 +120,18 @@ class RestoredGroupsTest {
     got.addAll(Kcat.toEnd(fronts.addresses(), options.toArray(String[]::new)));
 
     for (int part = 0; part < ALL.size(); part++) {
-      assertThat(Kcat.values(got, part)).isEqualTo(survey.values(part, ALL.size(), from));
+      assertThat(Kcat.values(got, part)).isEqualTo(survey.values(part, ALL.size(), 1));
     }
     assertThat(commits()).hasSize(ALL.size());
+  }
+
+  /** It has every alert, and does not begin at 0. */
+  private void serveATopicMadeSince() {
+    var now = new TopicOrigin.Making(survey.ancestry().join(), 5, 1_800_009_000_000L, 1);
+    TopicOrigin origin = TopicOrigin.of(now, 1, List.of(), Optional.empty());
+    fronts.serve(
+        TopicDefinition.ALERTS,
+        new TopicDefinition("made-since", 8, origin, Optional.empty(), true, ValueFormat.AVRO));
   }
 
   private Map<TopicPartition, OffsetAndMetadata> commits() throws Exception {
@@ -144,7 +148,7 @@ class RestoredGroupsTest {
       consumer.subscribe(List.of("alerts"));
       ConsumedRecords got = new ConsumedRecords().readToEnd(consumer);
 
-      restore(0, 2);
+      restore(2);
       expose(1);
 
       try (var admin = fronts.admin(Map.of())) {
@@ -169,47 +173,134 @@ class RestoredGroupsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"latest, false", "earliest, false", "latest, true"})
-  void aForgottenGroupThatAssignsItsOwnPartitionsGetsItsDue(String policy, boolean startsItself)
-      throws Exception {
-    expose(4);
-    restore(2, 3);
-    expose(2);
+  @ValueSource(strings = {"latest", "earliest"})
+  void aForgottenGroupThatAssignsItsOwnPartitionsGetsEveryAlert(String policy) throws Exception {
+    exposeAroundARestore();
     try (var consumer = fronts.consumer(Map.of("group.id", "g", "auto.offset.reset", policy))) {
       consumer.assign(ALL);
-      if (startsItself && consumer.committed(Set.copyOf(ALL)).containsValue(null)) {
-        consumer.seekToBeginning(ALL);
-      }
       assertHasAllFrom(new ConsumedRecords().readAtLeast(60, consumer).readToEnd(consumer), 1);
     }
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aConsumerWhoseNodeDiesAfterTheRefusalSkipsNothing(boolean atAStandIn) throws Exception {
-    refuseAFetch(atAStandIn);
-    fronts.kill(0);
+  void aProgramThatSeeksToTheBeginningIfItHasNoCommitGetsEveryAlert(boolean isMember)
+      throws Exception {
+    exposeAroundARestore();
+    try (var consumer = fronts.consumer(Map.of("group.id", "g", "auto.offset.reset", "latest"))) {
+      Runnable startItself =
+          () -> {
+            if (consumer.committed(Set.copyOf(ALL)).containsValue(null)) {
+              consumer.seekToBeginning(ALL);
+            }
+          };
+      if (isMember) {
+        consumer.subscribe(List.of("alerts"), onAssignment(startItself));
+      } else {
+        consumer.assign(ALL);
+        startItself.run();
+      }
+      assertHasAllFrom(new ConsumedRecords().readAtLeast(60, consumer).readToEnd(consumer), 1);
+    }
+  }
 
-    assertAsksForTheEndAndGetsAllFrom(atAStandIn ? 3 : 1, fronts);
+  @ParameterizedTest
+  @ValueSource(strings = {"latest", "earliest"})
+  void aNewMemberIsToldTheTrueEndsAfterEveryPoll(String policy) throws Exception {
+    exposeAroundARestore();
+    Map<TopicPartition, Long> ends;
+    try (var other = fronts.consumer(Map.of("client.id", "other"))) {
+      ends = other.endOffsets(ALL);
+    }
+    try (var consumer = fronts.consumer(Map.of("group.id", "g", "auto.offset.reset", policy))) {
+      consumer.subscribe(List.of("alerts"));
+      AtomicInteger read = new AtomicInteger();
+      Await.until(
+          "its first alert",
+          Duration.ofMinutes(2),
+          () -> {
+            // A poll that does not wait sends one request, and leaves its answer for the next.
+            read.addAndGet(consumer.poll(Duration.ZERO).count());
+            assertThat(consumer.endOffsets(ALL)).isEqualTo(ends);
+            return read.get() > 0;
+          });
+    }
+  }
+
+  private static ConsumerRebalanceListener onAssignment(Runnable step) {
+    return new ConsumerRebalanceListener() {
+      @Override
+      public void onPartitionsAssigned(Collection<TopicPartition> assigned) {
+        step.run();
+      }
+
+      @Override
+      public void onPartitionsRevoked(Collection<TopicPartition> revoked) {}
+    };
   }
 
   @Test
-  @KnownBug(value = "forgotten-group-still-skips", fails = "alerts after the refusal")
+  void aGroupForWhichTheEndsWereCommittedStartsThere() throws Exception {
+    survey.drawOffsets();
+    exposeAroundARestore();
+    try (var admin = fronts.admin(Map.of())) {
+      var ends =
+          admin
+              .listOffsets(ALL.stream().collect(toMap(it -> it, _ -> OffsetSpec.latest())))
+              .all()
+              .get();
+      admin
+          .alterConsumerGroupOffsets(
+              "g",
+              ALL.stream()
+                  .collect(toMap(it -> it, it -> new OffsetAndMetadata(ends.get(it).offset()))))
+          .all()
+          .get();
+    }
+    expose(1);
+    try (var consumer = fronts.consumer(Map.of("group.id", "g"))) {
+      consumer.subscribe(List.of("alerts"));
+      assertHasAllFrom(new ConsumedRecords().readAtLeast(60, consumer).readToEnd(consumer), 6);
+    }
+  }
+
+  @Test
+  void aConsumerWhoseNodeDiesAfterTheRefusalSkipsNothing() throws Exception {
+    refuseAFetch();
+    fronts.kill(0);
+
+    assertAsksForTheEndAndGetsAll(fronts);
+  }
+
+  @Test
+  @KnownBug(value = "refused-consumer-is-told-a-wrong-end", fails = "alerts after the refusal")
   void norDoesOneWhoseNodesAllStartAgainJustThen() throws Exception {
-    refuseAFetch(true);
+    refuseAFetch();
 
     try (var restarted = new TestFronts(1, survey, survey, TestFronts::usualLimits)) {
-      assertAsksForTheEndAndGetsAllFrom(3, restarted);
+      assertAsksForTheEndAndGetsAll(restarted);
+    }
+  }
+
+  @Test
+  @KnownBug(value = "refused-consumer-is-told-a-wrong-end", fails = "the end after the refusal")
+  void aProgramThatAsksForTheEndJustThenGetsTheTrueOne() throws Exception {
+    refuseAFetch();
+
+    try (var refused = fronts.consumer(Map.of("client.id", "raw"));
+        var other = fronts.consumer(Map.of("client.id", "other"))) {
+      assertThat(refused.endOffsets(ALL))
+          .as("the end after the refusal")
+          .isEqualTo(other.endOffsets(ALL));
     }
   }
 
   /** The client's first half is played by hand, so that its node can fail at just that moment. */
-  private void refuseAFetch(boolean atAStandIn) throws Exception {
+  private void refuseAFetch() throws Exception {
     expose(4);
     survey.forkAfter(3);
     expose(2);
-    StandIns standIns = StandIns.of(TopicOrigin.FOUNDING, survey.ancestry().join());
-    long offset = atAStandIn ? standIns.after(2).orElseThrow() : standIns.rangeStart() + 9999;
+    long offset = Collections.max(survey.ancestry().join().firstOffsets().values()) + 9999;
     var topic =
         new FetchTopic()
             .setTopic("alerts")
@@ -230,22 +321,21 @@ class RestoredGroupsTest {
     }
   }
 
-  private void assertAsksForTheEndAndGetsAllFrom(int exposureId, TestFronts nodes)
-      throws Exception {
+  private void assertAsksForTheEndAndGetsAll(TestFronts nodes) throws Exception {
     try (var consumer = nodes.consumer(Map.of("client.id", "raw", "auto.offset.reset", "latest"))) {
       consumer.assign(List.of(ALL.getFirst()));
       consumer.position(ALL.getFirst());
       expose(1);
       assertThat(new ConsumedRecords().readAtLeast(1, consumer).readToEnd(consumer).values(0))
           .as("alerts after the refusal")
-          .isEqualTo(survey.values(0, ALL.size(), exposureId));
+          .isEqualTo(survey.values(0, ALL.size(), 1));
     }
   }
 
   @Test
   void aToolSeesNoCommitAndWhoeverSeeksToTheEndGetsTheTrueOne() throws Exception {
     expose(4);
-    restore(2, 4);
+    restore(4);
     assertThat(commits()).isEmpty();
     try (var consumer = fronts.consumer(Map.of("group.id", "g"))) {
       consumer.assign(ALL);
@@ -260,27 +350,33 @@ class RestoredGroupsTest {
   }
 
   @Test
-  void aStandInThatOutlivesItsTimelineLeadsToTheBeginning() throws Exception {
-    expose(4);
-    restore(2, 3);
-    long standIn =
-        StandIns.of(TopicOrigin.FOUNDING, survey.ancestry().join()).after(2).orElseThrow();
-    expose(1);
-    survey.forkAfter(4);
-    try (var consumer = fronts.consumer(Map.of("auto.offset.reset", "latest"))) {
-      consumer.assign(ALL);
-      ALL.forEach(it -> consumer.seek(it, standIn));
-      assertHasAllFrom(new ConsumedRecords().readAtLeast(4 * 60, consumer), 1);
+  void whoeverNamesAPartitionIsToldAnOffsetInRangeAndNothingIsStored() throws Exception {
+    exposeAroundARestore();
+    serveATopicMadeSince();
+    var named = new TopicPartition("made-since", 0);
+    try (var consumer = fronts.consumer(Map.of("group.id", "g", "enable.auto.commit", false))) {
+      long start = consumer.beginningOffsets(Set.of(named)).get(named);
+      assertThat(start).isPositive();
+      Await.passing(
+          Duration.ofMinutes(1),
+          () ->
+              assertThat(consumer.committed(Set.of(named)))
+                  .containsEntry(named, new OffsetAndMetadata(start)));
+      consumer.subscribe(List.of("made-since"));
+      new ConsumedRecords().readAtLeast(1, consumer);
+      assertThat(commits()).isEmpty();
     }
   }
 
-  private void restore(long knownThrough, int forkedAfter) {
-    restore(knownThrough, List.of(), forkedAfter);
+  /** Exposures 1 to 3 are kept, and 4 and 5 are of the new timeline. */
+  private void exposeAroundARestore() {
+    expose(4);
+    restore(3);
+    expose(2);
   }
 
-  private void restore(long knownThrough, List<Long> olderGroups, int forkedAfter) {
-    var copy = new CommitCopy(0, knownThrough, olderGroups, List.of(), List.of());
-    fronts.store().found(copy.toFound(forkedAfter, 0));
+  private void restore(int forkedAfter) {
+    fronts.store().found(CommitCopy.NONE.toFound(0));
     fronts.kill(0);
     survey.forkAfter(forkedAfter);
   }

@@ -1,9 +1,7 @@
 package skytile.serve.topics;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.fail;
 
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,8 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import skytile.publish.offsets.OffsetPlace;
-import skytile.publish.topic.LedgerHistory;
-import skytile.save.access.LedgerClient;
 import skytile.save.ledger.Notice;
 import skytile.save.ledger.SurveyTimeline;
 import skytile.save.ledger.SurveyTimeline.Cause;
@@ -88,17 +84,12 @@ class NumberedNoticesTest {
     }
   }
 
-  /** With no stand-in, such a group is told the offset 0. */
+  /** Such a group is told the start, or 0. */
   @Test
-  void aForgottenGroupGetsTheForkAfterTheExposureAtWhichCommitsWereCopied() {
+  void aForgottenGroupGetsTheNoticeOfTheFork() {
     Timelines timelines = Timelines.founded(1, 5).forked(2, Cause.RESTORE, 7, 1_800_000_000_000L);
     var known = NumberedNotices.of(timelines, List.of());
-    var unasked =
-        Proxy.newProxyInstance(
-            getClass().getClassLoader(), new Class<?>[] {LedgerClient.class}, (_, _, _) -> fail());
-    var topic = new NoticeTopic(new HeardOutlook((LedgerClient) unasked));
 
-    assertThat(topic.standIn(LedgerHistory.ancestryOf(timelines), 7)).isEmpty();
     assertThat(known.find(0, 0)).isEqualTo(new OffsetPlace.InGap(known.start()));
     assertThat(known.at(known.start()).timeline()).isEqualTo(2);
   }
