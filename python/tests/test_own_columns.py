@@ -69,7 +69,7 @@ def observe(cluster, mirror):
         ]
         for exposure in range(1, LAST + 1):
             if exposure == 3:
-                served = topics(cluster)
+                served, flowed = topics_and_alerts(cluster, len(sent))
             if exposure in DECLARED:
                 command = ["columns", "add", *DECLARED[exposure], "--dir", cluster.folder]
                 subprocess.run([ROOT / "skytile", *command], check=True)
@@ -91,15 +91,19 @@ def observe(cluster, mirror):
         client=client,
         sent=sent,
         served=served,
+        flowed=flowed,
         live=[each.result() for each in live],
         early=list(fastavro.reader(early.raw)),
     )
 
 
-def topics(cluster):
+def topics_and_alerts(cluster, count):
+    """The topics that are listed, and the error of each of the first records of `alerts`."""
     access = {"bootstrap.servers": cluster.described["kafka"], "group.id": "topics"}
-    with closing(confluent_kafka.Consumer(access)) as consumer:
-        return set(consumer.list_topics().topics)
+    with closing(confluent_kafka.Consumer(access | {"auto.offset.reset": "earliest"})) as consumer:
+        consumer.subscribe(["alerts"])
+        records = consumer.consume(count, 120)
+        return set(consumer.list_topics().topics), [it.error() for it in records]
 
 
 def own_of(detection):
@@ -235,6 +239,7 @@ def test_the_registry_knows_the_schema_of_a_header(survey):
 @pytest.mark.parametrize("topic", ["alerts", "real"])
 def test_kafkas_stock_clients_get_them_and_a_topic_waits_alone_for_its_column(survey, topic):
     assert survey.served == {"alerts", "notices"}
+    assert survey.flowed == [None] * 2 * len(STARS)
     log = (survey.cluster.folder / "node-0/node.log").read_text()
     assert re.search(r"topic real is not served for now: .*reliability", log)
 
