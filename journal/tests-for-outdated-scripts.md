@@ -4,9 +4,9 @@
 
 The scripts that first showed these bugs write no seals, lack `--without`, or rely on how release 3.1 stored and locked. On 4.0.0 they stop before their fault. Each bug's entry names a test, but two of those had been deleted since.
 
-## The check
+## The check on release 4
 
-Reading a test does not show that it still reaches its bug. So each fault was put back into a copy of the code, or its nearest form where that code is gone. Every test below then failed. The faults went in two batches, so a failure was matched to its fault by where it failed.
+Many of these tests went with release 5; [the last section](#the-check-on-release-5) has today's. Reading a test does not show that it still reaches its bug. So each fault was put back into a copy of the code, or its nearest form where that code is gone. Every test below then failed. The faults went in two batches, so a failure was matched to its fault by where it failed.
 
 | bug | test | the fault that was put back |
 | --- | --- | --- |
@@ -85,3 +85,54 @@ Kafka's consumer is librdkafka, with the manual's two timeouts. Where there is n
 | `suspects/kafka-settings-checked-only-at-take-over` | A stock client tries to make `alerts` compacted, allow unclean elections, delete it, and produce a record and a tombstone. All are refused, and the topic is whole |
 
 Five have no copy, since they break `skytile-positions`, a second publisher or a broker's elections: `kafka/deleted-positions-topic-comes-back-unreplicated`, `kafka/two-surveys-share-a-topic`, `peers/kafka-tombstone-stops-the-publisher`, `publishing/kafka-spare-id-escapes-the-fence`, `suspects/kafka-unclean-election-under-a-running-publisher`. The table's last row shows that no client can write to a topic or change it.
+
+## The check on release 5
+
+Each fault below was put back by itself, on 4c126521 or eed2f34d. Release 5 removed most of the code that had these bugs, so most faults are the nearest form that today's code allows, and one often stands for several scripts.
+Each test failed with its fault, and passes without it. The scripts' copies were not run against the faults.
+
+| scripts | test | the fault |
+| --- | --- | --- |
+| `rsync-marker-vouches-for-a-stale-chip`, `rsync-same-second-keeps-a-stale-chip`, `watcher-appended-parquet` | `ManifestModelTest` | A file's hash is not compared |
+| `rsync-interrupted-saves-a-partial-subfolder`, `rsync-skipped-file-saves-short`, `watcher-folder-of-parquet` | `ManifestTest.anAbsentHalfRefusesTheOtherWhateverItsName`, `ManifestModelTest` | A listed file that is absent is left out |
+| `missing-chips-saved-by-default` | `FilesTest.soDoesAnExposureInSeveralFiles` | Several files need no manifest |
+| `ingest-saves-one-chip-of-many-despite-chips` | `FilesTest.oneChipsFileNeedsAManifestOrTheUsersWord`; `chipFilesAreHeldToTheChipsThatAreGivenAndSoIsOneTable` | One chip's file needs no manifest; `--chips` is not checked |
+| `ingest-takes-one-chips-seal-for-the-exposures`, `watcher-saves-one-sealed-chip-file-as-the-exposure` | `ChipManifestsEndToEndTest.eachWorkerMayIngestItsOwnChip`, `withoutADeadlineNoOrderOfChipsSavesAnExposureShort`; `SealerTest.oneChipsFileIsNeverSealedAsTheWholeUnasked` | A chip's manifest is sent as the whole; `seal` takes a chip's file for it |
+| `skip-file-of-a-chip-gives-up-an-exposure` | `FilesTest.aChipOrAnAttemptThatIsSetAsideGivesUpNoExposure` | Any `.skip` gives up its number |
+| `watcher-ignores-counter-after-a-time-in-the-name`, `rsync-interrupted-first-entry-out-of-turn` | `WatcherTest.aLateExposureIsNotOvertakenWhateverTheNames` | `previous` is ignored |
+| `watcher-overtakes-part-file-when-names-start-again` | `WatcherTest.aCountThatBeginsAgainOvertakesNothing` | What follows a rival of a saved id is sent |
+| `watcher-blind-to-renames-after-folder-is-replaced` | `ManifestIndexTest.aWholeLookFindsWhatANewWatcherWould` | An inbox with another inode is not read again |
+| `watcher-drops-an-exchanged-file` | **New:** `WatcherRegressionTest.filesThatAreReplacedByOthersOfTheirSizeAndTimeAreReadAgain` | A manifest with another inode is not read again |
+| `watcher-forgets-folder-whose-coverage-came-first` | **New:** `WatcherRegressionTest.anExposureWhoseCoverageComesFirstKeepsItAndItsPlace` | A manifest of only a coverage is forgotten |
+| `watcher-hangs-on-a-deleted-file` | `WatcherTest.aPreviousGivesUpWhatCannotGo` | Nothing passes a manifest that cannot go |
+| `watcher-misses-change-inside-a-sent-subfolder` | `WatcherTest.otherRowsForASavedIdAreReportedAndHoldNothingUp` | Other rows for a saved id are not reported |
+| `watcher-resends-other-content-after-a-restore` | `ResendingTest.changedFilesDoNotTakeALostId`, `aChipOrACoverageThatCameLateIsStillLeftOut` | The log's hash is not compared |
+| `watcher-waits-for-coverage-after-a-restore` | **New:** `WatcherRegressionTest.aLostExposureWaitsForNoCoverageThatItNeverHad` | A lost exposure gets a new one's checks |
+| `watcher-checksum-files` | `FilesTest.whatAJobHasNotCommittedRefusesItsFolder` | A `.crc` file is no litter, and any hidden file is unfinished. The first alone does no harm |
+| `chip-deadline-drops-a-sealed-chip` | `ChipManifestsEndToEndTest.aChipThatIsBeingCopiedHoldsOffTheDeadlineThatEarlierChipsBegan` | The watcher lets the deadline pass while it has more |
+| `late-chip-saves-a-visit-twice` | `NumberingTest.aVisitIsTheSameOneThoughItsEarliestChipCameOrWent` | A visit's time must be equal |
+| `damaged-gzip-saved-short` | `TextRowsTest.aGzipFileOfSeveralMembersIsReadWholeOrRefused` | The JDK's reader |
+| `rewind-cuts-a-mirror-whose-upstream-is-only-behind` | `RewindTest.anUpstreamThatIsCatchingUpAtAnyPaceCostsNothing` | The next id is asked for again, and any digest is another history |
+| `damaged-mirror-cannot-be-rewound` | `RewindTest.aDamagedShardIsFetchedAgainAfterARewind` | A damaged shard ends the rewind |
+| `copy-stays-with-trickling-upstream` | `HttpUpstreamTest.aCopyLeavesAnUpstreamThatTricklesOrLacksTheData` | No request is ever late |
+| `last-lost-ends-incremental-backups` | `BackupWriterTest.aBackupFollowsItsSurveyThroughForksButNotOntoAnotherBranch` | Timelines are compared by equality |
+| `resend-jumps-past-the-earlier-release-check` | `RecipeRestoreEndToEndTest.soItIsAfterAGoOn` | A lost id is taken without a receipt or `reopen` |
+| `two-go-ons-share-a-term` | `RivalHistoriesTest.aVoterFromAnEarlierGoOnNeverWinsAgainstThoseOfTheLast` | A `go-on` has a fixed term, and no voters are rivals |
+| `lost-exposures-still-streamed` | `LostHistoryEndToEndTest.afterGoingOnWithALossAnIdThatIsUsedAgainNeverGivesItsOldAlerts`; `aReaderOfWhatWasGivenUpIsToldSoThoughItSendsNoDigest` | `go-on` does not wait; a position past a fork is served |
+| `interrupted-restore-starts-empty` | `FolderStatesTest.noNodeStartsAfterAnInputThatCouldNotBeRead` | The nodes are not barred first |
+| `restore-moves-kafka-port` | `FolderStatesTest.aRestoreKeepsThePortOfEmbeddedKafka` | The port is not written down |
+| `release-1-topic-refused-after-restore` | `FolderStatesTest.anEarlierReleasesBackupIsRestoredBehindEmbeddedKafkaOnlyWithAHandover` | A restore asks for no handover |
+| `votes-stay-in-one-zone` | `PlacementTest.aZoneThatReturnsGetsItsVotesAndReplicasBack` | Present voters outrank emptier zones, and nothing spreads them afterwards |
+| `kafka-cure-kills-every-leader`, `one-large-alert-halts-all-topics` | `KafkaServerTest.anAlertThatNoAnswerCanHoldIsAnErrorAndIsNotSkipped` | Such an alert is skipped. That other topics go on was not checked |
+| `broker-power-cut-skips-alerts` | `KafkaConsumersTest.aConsumerWhoseOffsetWasNeverGivenOutSkipsNothing`; `aLiveConsumerGetsAllOfAHistoryThatWasLostTwice` | A fetch past the end just waits; a fork's offsets do not jump |
+| `kafka-restored-brokers-loss-unseen` | `KafkaConsumersTest.aConsumerThatIsAheadOfTheNodeWaits` | A node that is behind takes its own end for the survey's |
+| `deleted-topic-is-remade-and-written-to` | `TopicOffsetsModelTest.offsetsAreTheSameEverywhereDenseNeverReusedAndResumeAtTheFork` | A topic that is made again has the old one's offsets |
+| `kafka-lagging-broker-taken-for-a-deletion` | `NewTopicTest.aTopicIsCalledUnknownOnlyIfItIsNotDeclared` | A node calls a topic unknown without asking |
+| `kafka-settings-checked-only-at-take-over` | `KafkaConsumersTest.aProducerIsRefusedAndMakesNoTopic` | A producer is not refused |
+| `broker-cut-from-controller-stops-and-repeats`, `leader-that-is-behind-stops-kafka` | **New:** `PartitionErrorsTest` | A node that cannot serve a partition calls the offset out of range |
+| `kafka-guide-consumer-skips-an-alert`, `kafka-consumer-skips-alerts-while-registry-node-is-down` | `test_recipes.py`, the guide's consumer | The page lets librdkafka store the offsets. The test then waits for the lost alert, and we stopped it after 200 s |
+
+**Where a test is new,** the quick tests of that code had passed with the fault. We did not run the whole suite against any fault, so a slower one may have caught it, as `ResendModelEndToEndTest` did with the lost exposure's checks.
+No Java test named the error with which a node gives up a partition. A consumer that resets to the earliest offset loses nothing by the wrong one, but a stock one would skip.
+
+**Not reached.** These guarded repeats or delays of the publisher, and no fault was put back for them: `mirror-planned-stop-repeats-kafka-alerts`, `cut-off-leader-keeps-fencing-its-successor`, `remove-node-of-the-leader-repeats-kafka-alerts`, `leader-cut-from-brokers-stops-kafka`, `restore-before-kafka-from-halts-kafka`, `kafka-held-topic-never-retried-beside-an-undeclared-column` and `kafka-standby-stays-halted-after-the-column-is-declared`. The five with no copy have no subject left.
