@@ -24,6 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.filter.Where;
+import skytile.limit.Holder;
+import skytile.limit.Origin;
 import skytile.owner.StreamPart;
 import skytile.publish.range.Selection;
 import skytile.publish.send.AvroContainer;
@@ -146,6 +148,28 @@ class CrowdedStreamsTest {
     starts.forEach(Runnable::run);
     crowd.forEach(reader -> assertThat(finish(reader)).isEqualTo(expected.get(reader)));
     assertThat(machine.services.streams().openStreams()).isZero();
+  }
+
+  /** Were they opened on the control thread, all that is there would wait for the whole crowd. */
+  @Test
+  void clientsTakeTurnsAtOpeningStreams() {
+    IntStream.range(0, 8).forEach(_ -> expose(10));
+    machine.life.shareOneSender(10 * Timeline.MILLI);
+    var all =
+        new Selection(Selection.Bounds.between(1, 1), StreamPart.WHOLE, Optional.empty(), true);
+    List<String> opened = new ArrayList<>();
+    for (int each = 0; each <= 50; each++) {
+      String address = each < 50 ? "crowd" : "another";
+      site.ask(
+          machine,
+          node -> node.streams().open(all, Holder.pinned(new Origin(address, ""))),
+          _ -> opened.add(address),
+          Site::expectPassing);
+    }
+    site.timeline.rest(Duration.ofSeconds(5));
+
+    assertThat(opened).hasSize(51);
+    assertThat(opened.indexOf("another")).isLessThan(10);
   }
 
   /** Readers that resume after a cut, and know no other rule, would have it from another node. */

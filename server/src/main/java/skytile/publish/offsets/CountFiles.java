@@ -66,8 +66,13 @@ public final class CountFiles {
     return Optional.ofNullable(lastRead.get());
   }
 
-  /** One that is full. */
+  /**
+   * One that is full. A fetch may read a thousand, and nothing else would take its virtual thread
+   * off the carriers that all public requests share.
+   */
+  @SuppressWarnings("ThreadPriorityCheck") // A virtual thread that yields does give way.
   CountPage read(int number) {
+    Thread.yield();
     Optional<CountPage> page = readIfWhole(number);
     if (page.isEmpty()) {
       folder.deleteFrom(number);

@@ -14,6 +14,7 @@ import skytile.cluster.ReplicaCalls;
 import skytile.exposure.ExposureRecord;
 import skytile.filter.Filter;
 import skytile.filter.Screen;
+import skytile.limit.FairPool;
 import skytile.limit.Holder;
 import skytile.limit.ReadQueue;
 import skytile.limit.StreamLimits;
@@ -36,6 +37,7 @@ import skytile.spool.HistorySpool;
 import skytile.spool.SpoolFiles;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
+import skytile.world.SerialExecutor;
 import skytile.world.SharedPool;
 import skytile.world.World;
 
@@ -77,6 +79,13 @@ public final class Streams implements AutoCloseable {
   private final Rear rear;
   private final StreamSlots slots;
   private final StreamStarts starts;
+
+  /**
+   * Clients take turns at opening a stream, which may look through all for a victim. On the control
+   * thread that would hold up uploads, and on several they would only wait for the limits' lock.
+   */
+  private final SharedPool openers;
+
   private final Scopes scopes;
   private final Recipes recipes;
   private final KnownWithdrawals withdrawals;
@@ -114,6 +123,14 @@ public final class Streams implements AutoCloseable {
             this::lastPublished,
             files::hasJustRefused,
             limits.spoolBytes() / WINDOW_PART);
+    openers =
+        new FairPool(
+            new SerialExecutor(
+                world.senders().first(),
+                why -> {
+                  throw new IllegalStateException(why);
+                }),
+            world.loop()::nanoTime);
     slots = new StreamSlots(limits, world.loop()::nanoTime);
 
     scopes = new Scopes(ledger);
@@ -211,12 +228,13 @@ public final class Streams implements AutoCloseable {
     Optional<Screens.Named> screen = ofThePast.flatMap(Screen::of).map(Screens.Named::new);
     return starts
         .find(selection.bounds(), isTrusted)
-        .thenApply(
+        .thenApplyAsync(
             start -> {
               ledger.requireFitToStream(start.range().until());
               return new OpenStream(
                   this, selection, patch, screen, start.range(), start.lag(), client);
-            });
+            },
+            openers.shareOf(client.origin()));
   }
 
   /** The object that an alert of a decided exposure went to; empty if there is no such alert. */
