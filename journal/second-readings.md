@@ -21,7 +21,7 @@ The test has only histories of a few detections, and a spool of 3 MiB. These run
 | 24 | 18 | 44, and 68 after 80 more | 0 |
 
 In the last row each alert was built 1.9 times. The six densest filters stood two or three exposures behind all other streams. Fewer than eight filters make only a slight demand, so the spool pushed out the blocks that they needed, and wrote no file.
-They then had each block built again, which kept them behind, and as the rear they held everybody. A block weighed ten times its alerts' bytes, which may be peculiar to the simulation. This was not tried on real nodes.
+They then had each block built again, which kept them behind, and as the rear they held everybody. A block weighed ten times its alerts' bytes, which may be peculiar to the simulation. This was not tried on real nodes. [It is fixed.](bugs/few-filters-at-the-rear-never-catch-up.md)
 
 **A wrong guess:** that the filters ran ahead because their histories were kept by object. They were behind.
 

@@ -113,3 +113,8 @@ Seven more failed while the machine's load rose to over 500, and each was then k
 | 4.1.0 | 19 s, 16 s, 17 s |
 
 As [the bug's file](bugs/far-mirror-falls-behind.md) says, a gap can miss one of the short times in which both mirrors are up, and each miss costs a round. Release 5 seems to have missed in three of five runs, and 4.1 in none of three. Only the last three of each ran side by side, so that may be the machine's load, or a slower start of release 5's mirror. We did not find out which.
+
+## On release 5.1
+
+Before its last fixes we ran 207 scripts once each on 98f8d918, six at a time on seven cores: all but the 55 outdated ones and those on Kafka's consumers and on tables. **All were kept.** Five need the builds of earlier releases, and ran a few commits later.
+The 17 on tables were kept too. Of the 16 on Kafka's consumers 14 were, and the other two in their changed copies: [MirrorMaker's](bugs/mirrormaker-stops-at-a-large-alert.md) has the old guide's settings, and [the wrong clock's](bugs/wrong-clock-expires-commits.md) expects offsets from 0.

@@ -27,6 +27,8 @@ class RecoveryTest extends TimedDelivery {
   /** Blocks hold fewer rows as histories grow, and each call costs a little. */
   private static final double MOST_TIMES_CALM = 1.05;
 
+  private int visits = 1;
+  private long spoolMib = 3;
   private Site.Machine node;
   private List<Reader> wholes;
   private List<Reader> filters;
@@ -61,6 +63,27 @@ class RecoveryTest extends TimedDelivery {
     assertThat(lagOf(readers)).as("in the end").isLessThanOrEqualTo(1);
     assertThat(readers).allMatch(it -> it.stream.isLive());
     assertThat(spoolFiles(node)).isEmpty();
+    assertAllHaveEverything();
+  }
+
+  /** The calm rate is taken over a whole round of the fields. With no shortage, it is a control. */
+  @ParameterizedTest
+  @CsvSource({"0, 24", "20, 24", "20, 12", "20, 48"})
+  void soItIsWithLongerHistoriesAndARoomySpool(int shortage, int mib) {
+    visits = 20;
+    spoolMib = mib;
+    begin(2, 0.5, 1_000_000_000);
+    play(fields);
+    long before = histories;
+    play(fields);
+    long usualNanos = (long) (INTERVAL.toNanos() * 0.7 * fields / (histories - before));
+
+    historyNanos = usualNanos * 10;
+    play(shortage);
+    historyNanos = usualNanos;
+    play(100);
+
+    assertThat(lagOf(readers)).as("in the end").isLessThanOrEqualTo(1);
     assertAllHaveEverything();
   }
 
@@ -203,9 +226,9 @@ class RecoveryTest extends TimedDelivery {
     scatteredCost = 16;
     headNanos = 0;
     historyNanos = 0;
-    spoolBytes = 3 << 20;
+    spoolBytes = spoolMib << 20;
     start(1);
-    IntStream.range(0, fields).forEach(_ -> save());
+    IntStream.range(0, fields * visits).forEach(_ -> save());
     site.timeline.rest(Duration.ofMinutes(1));
     first = last + 1;
     node = site.machines.getFirst();

@@ -177,6 +177,10 @@ public final class OpenStream {
     return mayBeAwaited ? shareWhileAwaited : origin();
   }
 
+  boolean mayBeAwaited() {
+    return mayBeAwaited;
+  }
+
   void setAwaited(boolean mayBe) {
     mayBeAwaited = mayBe;
   }

@@ -105,7 +105,9 @@ final class ReaderPositions {
   synchronized Demand demand() {
     Map<Place, Double> shares = new LinkedHashMap<>();
     for (OpenStream stream : open) {
-      shares.merge(Place.of(stream, stream.isWaitingLong()), shareOf(stream), Double::sum);
+      // Even a few filters have whole blocks built again, and the others would wait for that.
+      double share = stream.mayBeAwaited() ? 1 : shareOf(stream);
+      shares.merge(Place.of(stream, stream.isWaitingLong()), share, Double::sum);
     }
     absent.forEach(it -> shares.merge(it.place, it.share, Double::sum));
     return (exposureId, objectId) ->
