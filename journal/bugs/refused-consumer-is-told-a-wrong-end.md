@@ -7,7 +7,7 @@ It takes a refused offset: one past the end, from a forgotten timeline or anothe
 **How it shows.** In two ways:
 
 - The client goes to the true end under `latest`, and logs that, if before its question it changes its address, stays away for 30 minutes, or meets only a node that has started since. A mirror is such a node after a restart.
-- Until its next fetch, a program's `endOffsets` gives the place to which its reset is to go. So it does for a client with the same address and id.
+- Until its next fetch, a program's `endOffsets` gives the place to which its reset is to go. So it does for a client with the same address and id, [unless the node can tell them apart](dead-consumers-refusal-misleads-its-neighbours.md).
 
 **Cause.** A reset asks for the end with the same request as a program, and names neither the refusal nor its group. A node must remember the refusal, and cannot tell who asks.
 

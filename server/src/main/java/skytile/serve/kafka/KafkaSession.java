@@ -173,7 +173,7 @@ final class KafkaSession implements AutoCloseable {
 
   private ApiMessage serve(KafkaRequest request, String name, KafkaAnswer answer) {
     front.catchUpUnlessKnown(request.topics().map(front.topics()::find));
-    partitions.refusals().begin(address.getHostAddress(), request.header().clientId());
+    partitions.refusals().begin(address.getHostAddress(), request.header(), software);
     partitions.roundedSeeks().begin(software);
     return switch (request.body()) {
       case MetadataRequest it -> new MetadataAnswers(front, view()).metadata(it, answer);

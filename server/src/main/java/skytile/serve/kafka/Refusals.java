@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.network.ClientInformation;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 import skytile.cluster.Timeouts;
 import skytile.publish.offsets.SafeEnds;
@@ -34,6 +36,10 @@ final class Refusals {
 
   static final Duration ASKS_AGAIN_WITHIN = Duration.ofSeconds(10);
 
+  /** The clients whose numbers of requests to a node go on rising when they connect to it again. */
+  private static final Pattern COUNTS_ON =
+      Pattern.compile("apache-kafka-java|librdkafka|confluent-kafka-.*");
+
   private sealed interface Doubt {}
 
   private record Refused(long earliest, Refusal told, long atNanos) implements Doubt {}
@@ -51,6 +57,8 @@ final class Refusals {
   private final List<Refusal> opened = new ArrayList<>();
   private final List<Refusal> settled = new ArrayList<>();
   private long client;
+  private int request;
+  private int lowestRequest = Integer.MAX_VALUE;
 
   /** It makes room before each entry, so any call that adds one may throw {@code Unavailable}. */
   Refusals(LongSupplier nanos, SharedRefusals shared, Runnable makeRoom) {
@@ -60,8 +68,13 @@ final class Refusals {
   }
 
   /** Comes before each request, with all that tells its client from others. */
-  void begin(String address, String clientId) {
-    client = hashOf(address + " " + clientId);
+  void begin(String address, RequestHeader header, ClientInformation software) {
+    client = hashOf(address + " " + header.clientId());
+    lowestRequest = Math.min(lowestRequest, header.correlationId());
+    request =
+        COUNTS_ON.matcher(software.softwareName()).matches()
+            ? header.correlationId()
+            : Integer.MIN_VALUE;
   }
 
   /** Comes before its answer, and blocks until the other nodes know of the refusals in that. */
@@ -75,8 +88,7 @@ final class Refusals {
   }
 
   void refused(TopicPartition partition, SafeEnds ends) {
-    var told =
-        new Refusal(askerOf(partition), ends.latest(), ThreadLocalRandom.current().nextLong());
+    Refusal told = shared.refusalOf(askerOf(partition), ends.latest(), request);
     settle(partition);
     put(partition, new Refused(ends.earliest(), told, nanos.getAsLong()));
     opened.add(told);
@@ -136,7 +148,7 @@ final class Refusals {
   }
 
   private Optional<Long> inherit(TopicPartition partition, boolean askedForStart) {
-    Optional<Owed> owed = shared.owedTo(askerOf(partition));
+    Optional<Owed> owed = shared.owedTo(askerOf(partition), lowestRequest);
     owed.ifPresentOrElse(
         it -> put(partition, new Inherited(it.toSettle(), askedForStart)),
         () -> doubts.remove(partition));

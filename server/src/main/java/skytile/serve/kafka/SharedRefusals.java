@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -35,9 +36,12 @@ public final class SharedRefusals {
    *
    * @param asker a hash of the client's address and id, and the partition. Clients may share it
    * @param end at which that client skips nothing
+   * @param node drawn by the node that refused, at its start
+   * @param request that client's later connections to that node have only requests of higher
+   *     numbers
    */
   @Tag("KafkaRefusal")
-  public record Refusal(long asker, long end, long id) {}
+  public record Refusal(long asker, long end, long id, long node, int request) {}
 
   /** What one request has changed. */
   public record TellRefusals(List<Refusal> opened, List<Refusal> settled)
@@ -49,6 +53,7 @@ public final class SharedRefusals {
    */
   record Owed(long end, Refusal toSettle) {}
 
+  private final long node = ThreadLocalRandom.current().nextLong();
   private final LongSupplier nanos;
   private final Function<TellRefusals, CompletableFuture<?>> tellOthers;
   private final SequencedMap<Refusal, Long> heardNanos = new LinkedHashMap<>();
@@ -83,6 +88,11 @@ public final class SharedRefusals {
     return shared;
   }
 
+  /** A new one of this node, of which nobody has been told. */
+  Refusal refusalOf(long asker, long end, int request) {
+    return new Refusal(asker, end, ThreadLocalRandom.current().nextLong(), node, request);
+  }
+
   /** Ends once the other nodes have heard it too, or have failed to. */
   CompletableFuture<?> tell(TellRefusals news) {
     hear(news);
@@ -98,10 +108,15 @@ public final class SharedRefusals {
     forgetOld();
   }
 
-  synchronized Optional<Owed> owedTo(long asker) {
+  /** For a connection whose requests have had no lower number than this. */
+  synchronized Optional<Owed> owedTo(long asker, int lowestRequest) {
     forgetOld();
-    var own =
-        open.subSet(new Refusal(asker, Long.MIN_VALUE, 0), new Refusal(asker, Long.MAX_VALUE, 0));
+    List<Refusal> own =
+        open
+            .subSet(refusalOf(asker, Long.MIN_VALUE, 0), refusalOf(asker, Long.MAX_VALUE, 0))
+            .stream()
+            .filter(it -> it.node != node || it.request < lowestRequest)
+            .toList();
     return own.isEmpty()
         ? Optional.empty()
         : Optional.of(new Owed(own.getFirst().end, own.getLast()));

@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.network.ClientInformation;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import skytile.publish.offsets.SafeEnds;
 
 class RefusalsTest {
@@ -16,8 +21,16 @@ class RefusalsTest {
   private final Refusals refusals = connectionOf("host", "client");
 
   private Refusals connectionOf(String address, String clientId) {
-    var connection = new Refusals(() -> nanos, shared, () -> {});
-    connection.begin(address, clientId);
+    return connectionOf(shared, address, clientId, "unknown", 1);
+  }
+
+  private Refusals connectionOf(
+      SharedRefusals node, String address, String clientId, String software, int request) {
+    var connection = new Refusals(() -> nanos, node, () -> {});
+    connection.begin(
+        address,
+        new RequestHeader(ApiKeys.FETCH, (short) 12, clientId, request),
+        new ClientInformation(software, "1"));
     return connection;
   }
 
@@ -58,6 +71,29 @@ class RefusalsTest {
     assertThat(refusals.endOf(PARTITION)).contains(100L);
     nanos += SharedRefusals.LIFE.toNanos();
     assertThat(refusals.endOf(PARTITION)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "librdkafka, true",
+    "confluent-kafka-python, true",
+    "apache-kafka-java, true",
+    "kafka-python, false"
+  })
+  void aNodeTellsAnotherProgramFromTheRefusedOneOnlyIfThatOneCountsItsRequestsOn(
+      String software, boolean countsOn) {
+    var refusing = new SharedRefusals(() -> nanos, shared::tell);
+    Refusals broken = connectionOf(refusing, "host", "client", software, 5);
+    broken.refused(PARTITION, new SafeEnds(100, 100));
+    broken.share();
+
+    assertThat(connectionOf(refusing, "host", "client", software, 5).endOf(PARTITION).isEmpty())
+        .isEqualTo(countsOn);
+    assertThat(connectionOf(refusing, "host", "client", software, 6).endOf(PARTITION))
+        .contains(100L);
+    assertThat(connectionOf(shared, "host", "client", software, 1).endOf(PARTITION))
+        .as("at another node, where librdkafka counts anew")
+        .contains(100L);
   }
 
   @Test

@@ -2,6 +2,7 @@ package skytile.serve.kafka;
 
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.Collection;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -270,6 +272,22 @@ class RestoredGroupsTest {
     fronts.kill(0);
 
     assertAsksForTheEndAndGetsAll(fronts);
+  }
+
+  @Test
+  void aRefusedConsumerThatHasEndedMisleadsNoOtherOfItsMachineAndId() throws Exception {
+    expose(2);
+    TopicPartition first = ALL.getFirst();
+    long end = survey.values(0, ALL.size(), 1).size();
+    Map<String, Object> settings = Map.of("client.id", "rdkafka", "auto.offset.reset", "none");
+    try (var strict = fronts.consumer(settings)) {
+      strict.assign(List.of(first));
+      strict.seek(first, end + 1000);
+      assertThatThrownBy(() -> strict.poll(Duration.ofMinutes(2)))
+          .isInstanceOf(OffsetOutOfRangeException.class);
+    }
+
+    assertThat(Kcat.toEnd(fronts.addresses(), "-C", "-talerts", "-p0", "-oend")).isEmpty();
   }
 
   @Test
