@@ -21,20 +21,28 @@ So a schema that reads the first kind must define `Band` there, and a schema tha
 
 These were weighed against fastavro's source, and only the last was built. It encodes exactly as its version does, so a program that decodes new alerts with `latest` alone is unharmed.
 
-The cost is that the id of `latest` is on no alert, while the numbered version keeps the written id.
+There are two costs. The id of `latest` is on no alert, while the numbered version keeps the written id. And a stream's header is the written form, so fastavro still cannot read older alerts with a header's schema.
+
+A new recipe must keep each named type defined where it is today, and give each new field a default. The Python test tries each pair.
 
 ## A stream's header
 
-A header's schema is a writer's, and a subscriber also keeps it as a reader's, so by the table it seemed that none could serve. But fastavro treats the two differently. It parses a file's schema afresh, while it trusts a reader's that is marked `__fastavro_parsed`, and takes the named types from its `__named_schemas`.
-The header now has both properties, and the history's record in the second defines `Band`.
+A header's schema is a writer's, and a subscriber also keeps it as a reader's. Commit 2bf999e0 left its form alone, and added `__fastavro_parsed` and `__named_schemas`, which fastavro trusts in a reader's schema and ignores in a file's. It was undone, since [an edited schema then wrote wrong values](bugs/edited-header-schema-breaks-fastavro.md).
 
-| option | verdict |
-| --- | --- |
-| the readers' form in the header | It has another canonical form, so the tools of 5.0 stop, and so do readers that hold a header of 5.0 |
-| the same, only for columns declared under 5.1 | It needs a mark on each column in the log, receipts, backups and the feed, and mends no survey that has the fault |
-| a further branch in the union | A reader takes the first branch of that name, which must be the written one |
-| the two properties | **Chosen.** The canonical form, the ids and the alerts stay |
+These forms in plain Avro were then run in fastavro 1.12.1, on a model of the alert that has only its bands and one own column:
 
-They are fastavro's own way to store a schema, and no part of Avro. If it drops them, the old fault is back, and the Python test shows that.
+| the header | reads older alerts | is read with a header of 5.0 | alerts keep their bytes |
+| --- | --- | --- | --- |
+| as in 5.0 | no | yes | yes |
+| the entries define a second `Band` | yes | no | yes |
+| the same, with an alias of the first | yes | no | yes |
+| the one `Band` has aliases | no | yes | yes |
+| the entries are defined in `history` itself | no | no | yes |
+| the entries are defined first, and a detection names `Band` | no | no | no |
+| a further field defines it, with the alias `band` | no | yes | no |
+| a union of the name and a second `Band` | yes | yes | no |
+| `Band` is defined twice, or named as `{"type": "skytile.Band"}` | is not parsed | | |
 
-A new recipe must keep each named type defined where it is today, and give each new field a default. The Python test tries each pair.
+fastavro finds a field by its name before any alias, so both roles reach the same `band`. Without a union, that is either a name or a definition, and the first table rules out each.
+
+A second `Band` comes nearest. But the other direction is the promised one, and the Java client and tools of 5.0 stop at a header with another canonical form. Using it only for columns declared under 5.1 would spare the first of these. That needs a mark on each column in the log, receipts, backups and the feed, and mends no survey that has the fault. It was not built.

@@ -205,35 +205,36 @@ def test_fastavro_reads_every_alert_with_the_latest_schema_and_with_each_earlier
             assert [[it["band"] for it in alert["history"]] for alert in alerts] == due
 
 
-@pytest.mark.parametrize("options", ["", "checkpoints=true", "matches=true&codec=deflate"])
-def test_fastavro_reads_every_alert_with_the_header_of_any_stream(survey, options):
+@pytest.mark.xfail(
+    raises=fastavro.read.SchemaResolutionError,
+    strict=True,
+    reason="latest-schema-cannot-read-old-alerts",
+)
+def test_fastavro_reads_every_alert_with_the_schema_of_the_newest_stream(survey):
     def stream(exposure):
-        url = f"{survey.cluster.urls[0]}/v1/alerts?from={exposure}&until={exposure}&{options}"
-        files = {"watchlist": "ra,dec,radius\n" + "{},{},1\n".format(*STARS[0])}
-        answer = requests.post(url, files=files) if "matches" in options else requests.get(url)
-        return answer.content
+        url = f"{survey.cluster.urls[0]}/v1/alerts?from={exposure}&until={exposure}"
+        return io.BytesIO(requests.get(url).content)
 
-    def bands(body, schema=None):
-        records = fastavro.reader(io.BytesIO(body), schema)
-        alerts = [it.get("alert", it) for it in records if "completeThrough" not in it]
-        return [(it["alertId"], [entry["band"] for entry in it["history"]]) for it in alerts]
-
-    bodies = [stream(exposure) for exposure in range(1, LAST + 1)]
-    for header in (fastavro.reader(io.BytesIO(body)) for body in bodies):
-        for schema in (header.writer_schema, json.loads(header.metadata["avro.schema"])):
-            for body in bodies:
-                assert bands(body, schema) == bands(body) != []
-            copy = io.BytesIO()
-            fastavro.writer(copy, schema, fastavro.reader(io.BytesIO(bodies[-1]), schema))
-            assert bands(copy.getvalue()) == bands(bodies[-1])
+    newest = fastavro.reader(stream(LAST)).writer_schema
+    for exposure in range(1, LAST + 1):
+        due = [alert["alertId"] for alert in fastavro.reader(stream(exposure))]
+        assert [alert["alertId"] for alert in fastavro.reader(stream(exposure), newest)] == due
 
 
-def test_the_registry_knows_the_schema_of_a_header(survey):
-    url = survey.cluster.urls[0]
-    body = requests.get(f"{url}/v1/alerts?from={LAST}&until={LAST}").content
-    schema = fastavro.reader(io.BytesIO(body)).metadata["avro.schema"]
-    found = requests.post(f"{url}/subjects/alerts-value", json={"schema": schema})
-    assert found.json()["version"] == 3 + len(VALUES)
+def test_fastavro_writes_what_the_edited_schema_of_a_header_says(survey):
+    body = requests.get(f"{survey.cluster.urls[0]}/v1/alerts?from={LAST}&until={LAST}").content
+    reader = fastavro.reader(io.BytesIO(body))
+    schema = json.loads(reader.metadata["avro.schema"])
+    fields = {field["name"]: field["type"] for field in schema["fields"]}
+    fields["historyType"]["items"]["fields"].reverse()
+    alerts = list(reader)
+    copy = io.BytesIO()
+    fastavro.writer(copy, schema, alerts)
+
+    def places(records):
+        return [(it["ra"], it["dec"]) for alert in records for it in alert["history"]]
+
+    assert places(fastavro.reader(io.BytesIO(copy.getvalue()))) == places(alerts) != []
 
 
 @pytest.mark.parametrize("topic", ["alerts", "real"])

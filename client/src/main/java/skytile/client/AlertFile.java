@@ -1,7 +1,5 @@
 package skytile.client;
 
-import static org.apache.avro.SchemaNormalization.toParsingForm;
-
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -50,7 +48,7 @@ public final class AlertFile implements Closeable {
 
   /** Makes sure that there is a container for this schema, even if no alert follows. */
   public DataFileWriter<Object> begin(Schema next) throws IOException {
-    if (writer == null || schema == null || !encodeAlike(next, schema)) {
+    if (writer == null || !next.equals(schema)) {
       close();
       OutputStream out =
           Files.newOutputStream(volume(first, volumes), StandardOpenOption.CREATE_NEW);
@@ -62,11 +60,6 @@ public final class AlertFile implements Closeable {
     // Later comparisons with the same instance cost nothing.
     schema = next;
     return writer;
-  }
-
-  /** The headers of two releases may differ in their properties. */
-  private static boolean encodeAlike(Schema one, Schema other) {
-    return one.equals(other) || toParsingForm(one).equals(toParsingForm(other));
   }
 
   public void write(StreamEvent.Alert alert) throws IOException {

@@ -23,7 +23,6 @@ import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.BinaryData;
 import org.apache.commons.lang3.ArrayUtils;
 import skytile.alert.AlertSchema;
-import skytile.alert.HeaderSchema;
 import skytile.alert.MatchPages;
 import skytile.alert.MatchedAlert;
 import skytile.alert.Section;
@@ -104,8 +103,7 @@ public record AvroContainer(
 
   private byte[] newHeader(AlertSchema schema) {
     Schema bare = schema.avro();
-    Schema alert =
-        HeaderSchema.of(hasMatches ? MatchedAlert.around(bare, catalogRows) : bare, bare);
+    Schema alert = hasMatches ? MatchedAlert.around(bare, catalogRows) : bare;
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try (DataFileWriter<Object> file = new DataFileWriter<>(new GenericDatumWriter<>())) {
       file.setCodec(CodecFactory.fromString(codec));

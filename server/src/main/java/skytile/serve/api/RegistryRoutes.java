@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.commons.lang3.math.NumberUtils;
 import skytile.alert.AlertSchema;
-import skytile.alert.HeaderSchema;
 import skytile.alert.ReadersSchema;
 import skytile.alert.Recipe;
 import skytile.serve.http.BodyReader;
@@ -159,14 +158,7 @@ public final class RegistryRoutes {
     } catch (IOException | RuntimeException _) { // Avro's parser throws many kinds
       return error(422, INVALID_SCHEMA, "the body must be JSON whose 'schema' is an Avro schema");
     }
-    Predicate<Form> wanted =
-        each ->
-            asked
-                .filter(
-                    it ->
-                        it.equals(each.avro())
-                            || it.equals(HeaderSchema.of(each.avro(), each.avro())))
-                .isPresent();
+    Predicate<Form> wanted = each -> asked.filter(each.avro()::equals).isPresent();
     return answer(
         call, schemasFor(wanted), wanted, error(404, NO_SUCH_SCHEMA, "no alert has that schema"));
   }
