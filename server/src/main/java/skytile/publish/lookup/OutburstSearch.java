@@ -83,10 +83,10 @@ public final class OutburstSearch {
 
   /** Searches for a turn at most, in so many nights that end with the {@link LatestNight}. */
   public Found search(ExposureRecord lastPublished, int count) {
-    int newest = LatestNight.of(survey, lastPublished, Nights.at(clock.instant()));
     long asOf = lastPublished.id();
     carryForward(asOf);
     LongPredicate isWithdrawn = survey.withdrawn(asOf);
+    int newest = LatestNight.of(survey, lastPublished, isWithdrawn, Nights.at(clock.instant()));
     long startNanos = nanoTime.getAsLong();
     BooleanSupplier isLate = () -> nanoTime.getAsLong() - startNanos >= TURN.toNanos();
     if (awaitTurn()) {

@@ -162,7 +162,7 @@ class OutburstSearchTest {
         .isEqualTo(before);
   }
 
-  /** Nights count from 61,400, and are in the order of saving. */
+  /** Nights count from 61,400, and are in the order of saving. A w marks a withdrawal. */
   @ParameterizedTest
   @CsvSource({
     "0 1 2 -400 -399,        -900, 2",
@@ -174,7 +174,17 @@ class OutburstSearchTest {
     "0 1 200 201 1,          -900, 201",
     "0 1 11 2,               2,    2",
     "0 1 366 367 3,          4,    3",
-    "0 1 11 2 1,             2,    2"
+    "0 1 11 2 1,             2,    2",
+    "0 1 32 2 3,             9,    3",
+    "0 1 32 1,               9,    1",
+    "0 1 32 2 3 9 5,         10,   9",
+    "0 1 32 33 4 5,          12,   5",
+    "32 2 3,                 9,    3",
+    "0 8 16 24 32 10,        14,   32",
+    "30 31 32 -8,            14,   32",
+    "0 1 32w 2,              -900, 2",
+    "0 1 32w 32w 33w 2 -9,   900,  2",
+    "0 1 2w 2 2w -9,         900,  2"
   })
   void theNightsEndWithTheLatestThatIsNoMistake(String nights, int tonight, int expected) {
     Survey survey = new Survey(1);
@@ -182,7 +192,10 @@ class OutburstSearchTest {
     assertThat(Nights.at(survey.now)).isEqualTo(61_400 + tonight);
     // The last is saved, but not yet published.
     for (String night : (nights + " " + (expected + 1)).split(" ", -1)) {
-      double mjd = Nights.firstMjd(61_400 + Integer.parseInt(night));
+      double mjd = Nights.firstMjd(61_400 + Integer.parseInt(night.replace("w", "")));
+      if (night.endsWith("w")) {
+        survey.withdrawn.add(survey.saved.size() + 1L);
+      }
       survey.saved.add(
           new ExposureRecord(
               survey.saved.size() + 1, mjd, Band.R, 0, HASH, new Footprint(0, 0, 0), 2));
