@@ -10,6 +10,6 @@
 
 **Cost.** A sound definition in rare words, such as `flux is dodgy`, is refused even under a statement. So are `Column 7: uJy` and `mag is computed from flux`. A unit in the header, or `--unit`, lets each in.
 
-**The earlier expected failure was half unfair.** It asked that `flux includes the host` be refused. That remark contradicts no unit, zero point, frame or time scale, and its values are saved rightly, so it is now among those that must be taken. Its other remark, `ra holds the declination`, is refused.
+**The earlier expected failure was half unfair.** It asked that `flux includes the host` be refused. That remark contradicts no unit, zero point, frame or time scale, though it may mean that the flux is no difference flux. It was first moved among those that must be taken. A second reader found that no promise decides it, so no test now asks for either answer. Its other remark, `ra holds the declination`, is refused.
 
 **Tests.** In `SurveyUnitsTest`: `aRemarkThatRedefinesAColumnIsRefusedWithOrWithoutAStatement`, `aUnitThatNoListHasContradictsAStatementHoweverItIsPut` and `theSurveysStatementLetsInEveryHarmlessRemark`. `aRemarkThatRedefinesAColumnInPassingIsRefusedUnderAStatement` is expected to fail.

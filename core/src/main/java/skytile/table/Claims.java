@@ -45,7 +45,26 @@ final class Claims {
   private static final Pattern ANGLE =
       Pattern.compile(
           "(?i)(?:\\bin |[(\\[:_]|units?:? ) *+(?:decimal"
-              + " )?(deg(?:rees?)?|arc(?:sec|min)\\p{L}*+|mas)\\b(?!/)");
+              + " )?(deg(?:rees?)?|arc(?:sec|min)\\p{L}*+|mas)\\b(?!/\\D)");
+
+  /** Makes another unit of the one before it, as in "nJy * 1000", "deg/15" and "nJy arcsec-2". */
+  private static final Pattern AFTER_A_UNIT =
+      Pattern.compile(
+          "(?i)[\\])]? *+(?:[*/^×·]{1,2}+|x|times|over)[ (]*+(?!1(?![0-9.e^]))"
+              + Clause.NUMBER
+              + "(?![0-9.]| *+(?:sigma|σ|-))"
+              + "|(?:/| per )(?!(?:ab|icrs|j2000|tai|njy|deg\\w*|row|line|source|detection|chip"
+              + "|exposure|visit|band)\\b)\\(?\\p{L}++\\S*+"
+              + "| *+[/*] *+(?:s|sec(?:ond)?|sr|beam|pix(?:el)?|arc(?:sec|min))(?:\\W{0,2}2|²)?"
+              + "(?= *+(?:$|[\\])']))"
+              + "|[ .*]\\p{L}{1,6}+(?:\\^|\\*\\*)?\\(?-[12]\\b(?<!(?:dr|ps|ccd|chip|band)-[12])"
+              + "|[2²]| squared");
+
+  private static final Pattern BEFORE_A_UNIT =
+      Pattern.compile(
+          "(?i)(?:\\b(?:log|ln|dex|sqrt|asinh|square|inverse)(?:10)?[ (]*+|\\b1 ?/ ?)$");
+
+  private static final int LONGEST_BEFORE_A_UNIT = 12;
 
   /** Positions have these in small units. */
   private static final Pattern OF_A_DISTANCE =
@@ -84,7 +103,7 @@ final class Claims {
     Pattern.compile(" ")
         .splitAsStream(
             "*flux* ra dec mjd* tai *jy *jansk* coord* position* times timestamps brightness* bunit"
-                + " funit")
+                + " funit error* uncertaint*")
         .forEach(cue -> CUES.put(cue, cue));
   }
 
@@ -210,7 +229,7 @@ final class Claims {
       for (Matcher unit = FLUX_UNIT.matcher(text); unit.find(); ) {
         // In "flux > 5 uJy" the unit is only that number's.
         if (unit.group("factor") == null || unit.group("link") != null) {
-          take(Doubt.FLUX_UNIT, nanojanskys(unit), unit.start(), unit.end());
+          takeWhole(Doubt.FLUX_UNIT, nanojanskys(unit), unit.start(), unit.end());
         }
       }
       if (!units.isEmpty()) {
@@ -239,7 +258,7 @@ final class Claims {
             Objects.requireNonNullElse(Units.scale(Field.RA, unit.group(1)), UNREADABLE);
         boolean isInDecsName = text.regionMatches(true, unit.start() - 3, "dec_", 0, 4);
         if (degrees != 1 || !(areDegreesOfDec || isInDecsName)) {
-          take(Doubt.ANGLE, degrees, unit.start(1), unit.end(1));
+          takeWhole(Doubt.ANGLE, degrees, unit.start(1), unit.end(1));
         }
       }
     }
@@ -300,6 +319,19 @@ final class Claims {
       }
       take(Doubt.FACTOR, UNREADABLE, from, to);
       NUMBER.matcher(text).results().forEach(number -> blank(number.start(), number.end()));
+    }
+
+    /** A unit that is only part of an expression agrees with none. */
+    private void takeWhole(Doubt doubt, double value, int from, int to) {
+      Matcher before =
+          BEFORE_A_UNIT
+              .matcher(text)
+              .region(Math.max(0, from - LONGEST_BEFORE_A_UNIT), from)
+              .useTransparentBounds(true);
+      Matcher after = AFTER_A_UNIT.matcher(text).region(to, text.length());
+      int start = before.find() ? before.start() : from;
+      int end = after.lookingAt() ? after.end() : to;
+      take(doubt, start == from && end == to ? value : UNREADABLE, start, end);
     }
 
     private void take(Doubt doubt, double value, int from, int to) {

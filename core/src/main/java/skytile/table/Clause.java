@@ -50,7 +50,7 @@ final class Clause {
       Pattern.compile(
           "in|en|einheit|on|is|are|all|the|a|of|as|not|given|values?|everything|data|units?|system|frame|scale"
               + "|both|measurements?|photometric|have|has|been|were|was|by"
-              + "|errors?|epoch|time|sys|ab|notes?|nb|comments?|history|about|description|doc|meta|keywords|[=/]");
+              + "|errors?|uncertaint(y|ies)|epoch|time|sys|ab|notes?|nb|comments?|history|about|description|doc|meta|keywords|[=/]");
 
   /** As in a FITS card, where the key says what the rest is about. */
   private static final Pattern PARAMETER =
@@ -98,9 +98,20 @@ final class Clause {
           + " "
           + NAME;
 
+  /** As in "errors are variances" and "fluxErr: 3-sigma". Errors of nothing else are a flux's. */
+  private static final Pattern OTHER_ERROR =
+      Pattern.compile(
+          "(?i)(?:^\\W*+(?:(?:the|all|quoted|photometric) ){0,3}+|\\bflux[ _]?)"
+              + "(?:err(?:ors?)?|uncertaint(?:y|ies))(?: bars| values?| column)?"
+              + "(?: *+[:=(\\[]| (?:is|are|was|were|holds?|gives?|in|as)\\b) *+"
+              + "(?:(?:the|an?|in|as|at|given|quoted|expressed|stored) ){0,3}+"
+              + "(?:%|(?:variances?|inverse|weights|relative(?! to)|fractional|percent(?:ages?)?"
+              + "|squared|(?:[2-9](?:\\.[0-9]++)?|two|three|five)[- ]?(?:sigma|σ))(?!\\p{L})"
+              + "|9[0-9](?:\\.[0-9]++)? ?(?:%|percent))");
+
   private static final Pattern ARITHMETIC =
       Pattern.compile(
-          "(?i)"
+          "(?i)\\bra *+: *+(?:the )?declination|\\bdec *+: *+(?:the )?right ascension|"
               + REDEFINED
               + "|"
               + NAME
@@ -134,7 +145,10 @@ final class Clause {
   /** The quantities that it names. */
   Set<Field> subjects() {
     var parameter = PARAMETER.matcher(text);
-    if (parameter.lookingAt() && !FLUX.matcher(ColumnNames.key(parameter.group(1))).matches()) {
+    if (OTHER_ERROR.matcher(text).find()) {
+      return Set.of(Field.FLUX);
+    } else if (parameter.lookingAt()
+        && !FLUX.matcher(ColumnNames.key(parameter.group(1))).matches()) {
       return parameter.group(1).equalsIgnoreCase("mjd") ? Set.of(Field.MJD) : Set.of();
     }
     Set<Field> named = EnumSet.noneOf(Field.class);
@@ -179,7 +193,7 @@ final class Clause {
 
   /** As in "flux * 1000". */
   boolean isArithmetic() {
-    return ARITHMETIC.matcher(text).find();
+    return ARITHMETIC.matcher(text).find() || OTHER_ERROR.matcher(text).find();
   }
 
   /**

@@ -58,10 +58,11 @@ record DeclaredBinding(List<DeclaredColumn> found, int[] columnOfSlot) {
     }
     Map<Integer, Table.Column> sources = new LinkedHashMap<>();
     numberAt.forEach((at, _) -> sources.put(at, OwnFluxes.withUnitOfItsFlux(all.get(at), all)));
-    if (isStrict) {
-      IntStream.range(0, all.size())
-          .filter(at -> !sources.containsKey(at) && OwnFluxes.isInAnotherUnit(all.get(at)))
-          .forEach(at -> OwnFluxes.requireUnitOfPartners(all.get(at), sources.values()));
+    // An export has the saved values, whatever their columns are called.
+    if (isStrict && !ColumnNames.isExport(all)) {
+      all.stream()
+          .filter(OwnFluxes::isInAnotherUnit)
+          .forEach(column -> OwnFluxes.requireUnitOfPartners(column, sources.values()));
     }
     IntArrayList slots = new IntArrayList(ofFields);
     List<DeclaredColumn> found = new ArrayList<>();

@@ -174,11 +174,23 @@ final class Definition {
     int head = end(start) - 1;
     if (head < start || word(start).equals(READ_UNIT)) {
       return Optional.empty();
+    } else if (word(start).matches("units?") && word(start + 1).equals("of")) {
+      return unit(start + 2, mayBeAUnit);
     } else if (is(head, FRAME)) {
       return firstUnknown(start, head + 1);
+    } else if (isAMultipleOfItsUnit(start, head)) {
+      return Optional.of(word(start));
     }
     boolean isAUnit = mayBeAUnit && !hasAnArticle && !isNumber(start) && !isNumber(start + 1);
     return isAUnit ? firstUnknown(head, head + 1) : Optional.empty();
+  }
+
+  /** As in "1e-3 deg" and "log degrees". */
+  private boolean isAMultipleOfItsUnit(int start, int head) {
+    return head > start
+        && word(start).matches("(?!1$|(19|20)[0-9]{2}(\\.0)?$)[0-9].*|log|ln|square")
+        && word(head).matches(quantity == Field.MJD ? "d|days?" : "deg(rees?)?")
+        && quantity != Field.FLUX;
   }
 
   private Optional<String> meaning(int start, List<String> subjects) {

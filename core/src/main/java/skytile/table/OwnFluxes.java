@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.Strings;
 import skytile.table.Declaration.Aspect;
 import skytile.table.Table.Column;
 import skytile.world.BadInput;
@@ -14,6 +15,9 @@ final class OwnFluxes {
       Pattern.compile("err(or)?|sig(ma)?|unc(ert(ainty)?)?|std(dev)?|rms|noise|i?var(iance)?");
 
   private static final Pattern ERROR = Pattern.compile("(.+)err(or)?");
+
+  private static final Pattern JANSKYS =
+      Pattern.compile("(?:nano|micro|milli|mu|[num\u00b5\u03bc])?(?:jy|janskys?)");
 
   private OwnFluxes() {}
 
@@ -32,7 +36,7 @@ final class OwnFluxes {
 
   /** Whether it states a unit of flux that is not the alerts'. */
   static boolean isInAnotherUnit(Column column) {
-    return unitsOf(column).stream()
+    return anyUnitsOf(column).stream()
         .map(unit -> Units.scale(Field.FLUX, unit.value()))
         .anyMatch(scale -> scale != null && scale != 1);
   }
@@ -40,7 +44,7 @@ final class OwnFluxes {
   /** Throws if a column in another unit has a partner with no unit, which would stay as it is. */
   static void requireUnitOfPartners(Column converted, Collection<Column> own) {
     for (Column other : own) {
-      if (unitsOf(other).isEmpty()
+      if (anyUnitsOf(other).isEmpty()
           && (mayBeErrorOf(converted, other) || mayBeErrorOf(other, converted))) {
         throw new BadInput(
             "column %s states a unit, but column %s has no unit; name its unit too"
@@ -50,8 +54,8 @@ final class OwnFluxes {
   }
 
   private static boolean mayBeErrorOf(Column fluxColumn, Column errorColumn) {
-    String flux = ColumnNames.key(fluxColumn.name());
-    String error = ColumnNames.key(errorColumn.name());
+    String flux = keyWithoutUnit(fluxColumn);
+    String error = keyWithoutUnit(errorColumn);
     return List.of("e" + flux, "d" + flux, flux + "e").contains(error)
         || OF_AN_ERROR
             .matcher(error)
@@ -61,6 +65,22 @@ final class OwnFluxes {
                 rest ->
                     rest.matches(Pattern.quote(flux) + "(lo|hi|low|high|sys|stat)?")
                         || (!rest.isEmpty() && rest.equals(flux.replace("flux", ""))));
+  }
+
+  private static String keyWithoutUnit(Column column) {
+    String key = ColumnNames.key(column.name());
+    return unitsInNameOf(column).isEmpty() ? key : JANSKYS.matcher(key).replaceFirst("");
+  }
+
+  /** Those in its name count only if it has no others. */
+  private static List<Declaration> anyUnitsOf(Column column) {
+    return unitsOf(column).isEmpty() ? unitsInNameOf(column) : unitsOf(column);
+  }
+
+  private static List<Declaration> unitsInNameOf(Column column) {
+    return NameDeclarations.of(Field.FLUX, column.name()).stream()
+        .filter(it -> Strings.CI.endsWith(it.value(), "jy"))
+        .toList();
   }
 
   private static List<Declaration> unitsOf(Column column) {

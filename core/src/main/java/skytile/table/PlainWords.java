@@ -47,10 +47,10 @@ final class PlainWords {
           northern identical unchanged unchecked preliminary final nightly daily synthetic mock best
           known probably monotonically enough mean go come look need agree cover include contain
           hold give given list show take taken copy retrieve measure estimate underestimate compute
-          derive extract detect observe fitted match cross sort group select remove drop dropped
-          clip clipped edit check update improve refitting report simulate inject generate
+          derive extract detect observe match cross sort group select remove drop
+          clip edit check update improve report simulate inject generate
           produce create write written made make use provide base publish save store export merge
-          keep kept set leave left saturate flagged fade increase round correct calibrate deredden
+          keep kept set leave left saturate fade increase round correct calibrate deredden
           subtract propagate proper motion refer courtesy wrap follow
           too today tonight yesterday now already just always never often usual usually well about
           approximate original discovery nucleus member visible hand manually automatically radius
@@ -65,9 +65,12 @@ final class PlainWords {
           word actually method algorithm procedure technique mode option parameter setting config
           provisional noisy sound wrong suspect doubtful uncertain dubious tentative robust
           stable consistent constant equal unique independent correlated biased overestimate exact
-          vet vetted validate inspect deblend blend refine calculate record dummy random
+          vet validate inspect deblend blend refine calculate record dummy random
           artificial public private proprietary confidential mandatory nullable signed numeric
           elliptical annulus region area footprint hemisphere
+          spread function profile likelihood maximum least optimize optimise window barycenter
+          barycentre moment isophotal adaptive formal modelling modeling convolve convolution kernel
+          stack coadd local estimator covariance
           exclude neighbour neighbor pair case effective current actual true standard
           njy nanojansky nanojy nano jansky jy deg degree icrs tai ab system\
           """);
@@ -82,7 +85,8 @@ final class PlainWords {
     return Stream.of("$", "s$", "es$", "d$", "ed$", "ing$")
             .anyMatch(ending -> ALL.contains(word.replaceFirst(ending, "")))
         || ALL.contains(word.replaceFirst("ie[sd]$", "y"))
-        || ALL.contains(word.replaceFirst("ing$", "e"));
+        || ALL.contains(word.replaceFirst("ing$", "e"))
+        || ALL.contains(word.replaceFirst("(.)\\1(ed|ing)$", "$1"));
   }
 
   /** After these, not even a proper name is plain. */

@@ -273,6 +273,13 @@ class SurveyUnitsTest {
     "apFlux, apFluxErr[nJy], 50 2",
     "apFlux, apFlux_err[uJy], has no unit",
     "apFlux[uJy], apFluxSigma, has no unit",
+    "tFlux_uJy, tFluxErr, has no unit",
+    "tFlux_uJy[mJy], tFluxErr, has no unit",
+    "tFlux, tFluxErr_uJy, has no unit",
+    "tFlux_uJy, tFluxErr_uJy, 50 2",
+    "tFlux_uJy, tFluxErr[uJy], 50 2000",
+    "tFlux_nJy, tFluxErr, 50 2",
+    "tFlux_uJy, seeing, 50 2",
     "apFlux[uJy], e_apFlux, has no unit",
     "flux_ap[uJy], fluxerr_ap, has no unit",
     "apFlux[mag(AB)], seeing, brackets within its unit"
@@ -306,6 +313,7 @@ class SurveyUnitsTest {
           a,b,psfFlux[uJy],psfFluxErr        | psfFluxErr | 2000.0
           a,fluxErr,flux[uJy],noise          | noise      | 2.0
           a,fluxErr,flux[uJy],seeing         | seeing     | 2.0
+          flux,fluxErr,tFlux_uJy,tFluxErr    | tFluxErr   | has no unit
           flux,fluxErr,apFlux[uJy],e_apFlux  | e_apFlux   | has no unit
           flux,fluxErr,apFluxErr[uJy],apFlux | apFlux     | has no unit
           """)
