@@ -47,7 +47,7 @@ We first built the last, and now tell every such group **the beginning**.
 
 ### Why the stand-ins lost
 
-The client fetched at the stand-in, was refused, and asked that node for the beginning or the end. The stand-in itself named the exposure at which the copy was made, and the node gave that as the end. Commit 8f0e3ae8 is the last that has them.
+The client fetched at the stand-in, was refused, and asked that node for the beginning or the end. The stand-in itself named the exposure at which the copy was made, and the node gave that as the end. Commit 2f3565d2 is the last that has them.
 
 Our wrong guess was that only a client's reset would see this. Programs see it too, and an independent test showed two wrong answers that 5.0.0 did not give:
 

@@ -7,7 +7,7 @@
 **Cause.** [A refusal outlives its connection](forgotten-group-still-skips.md), and its client was known only by address and id. Every stock librdkafka program has the id `rdkafka`.
 
 **Fix.** Java's client and librdkafka go on numbering their requests when they connect to the same node again. So a refusal has its request's number, and the node that refused does not hand it to a connection that has had that number or a lower one. Neighbours ask that very node, since it leads the partition.
-Behind a proxy that cut all connections at the question, and stayed down for 0, 3 or 15 s, librdkafka 2.13.2 and kcat came back with higher numbers, and got all 540 alerts each time.
+Behind a proxy that cut all connections at the question, and stayed down for 0, 3 or 15 s, librdkafka 2.13.2, kcat and Java's client came back with higher numbers, and got all 540 alerts each time.
 
 | other option | why not |
 | --- | --- |
