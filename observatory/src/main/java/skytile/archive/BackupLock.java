@@ -32,6 +32,7 @@ final class BackupLock implements AutoCloseable {
       }
     }
     held = lock(Files.createDirectories(folder).resolve(FILE), backup);
+    new FolderDisk(folder).syncFolder();
     new FolderDisk(backup).syncFolder();
   }
 
