@@ -42,10 +42,11 @@ A consumer that starts with the lost node first among its addresses had its aler
 | Fail a fetch with `NOT_LEADER_OR_FOLLOWER` | Chosen. The connection that failed is then the idle one and the last used, so the client asks there. A second failure, 4 s later, mends a client that has asked a node which was only cut from its peers |
 | Close the connections | On paper. That leaves the frozen node's as the only one to ask, and kcat ends once all are down |
 | Close only kafka-python's, at a heartbeat or while quiet | Chosen too, 15 s after the loss. It then prefers a new connection to a busy one, which frees a member whose only partition was there |
-| Partitions that go round the nodes | Chosen. In order, a group of three had a member on each node, so the error never reached the one that needed it. The leader turns it on once all nodes have release 5.1. [An earlier run](kafka-front.md#what-was-measured) found no gain in serving a part beside its shards, but only on three nodes |
+| Partitions that go round the nodes | Chosen at first, and [then an order that does not repeat](bugs/round-robin-member-waits-for-a-frozen-node.md). In order, a group of three had a member on each node, so the error never reached the one that needed it. The leader turns it on once all nodes have release 5.1. [An earlier run](kafka-front.md#what-was-measured) found no gain in serving a part beside its shards, but only on three nodes |
 | Have each client keep a spare connection | On paper. A node can only close it, and librdkafka then asks the frozen node |
 | Close kafka-python's idle connections in advance | On paper. It opens another each time, and logs an error |
-| Tell each kafka-python of only two nodes, between which its partitions alternate | Not built, and the next to try. A member with two partitions would then have no idle connection. All nodes must pick the same pair for it |
+| Tell each kafka-python of only two nodes, between which its partitions alternate | Not built. A member with two partitions would then have no idle connection. All nodes must pick the same pair for it |
+| Leave a kafka-python alone whose partitions have not moved | Chosen, [for members of groups](bugs/refused-fetch-sends-kafka-python-to-the-frozen-node.md) |
 
 A node used to turn all clients away after 4 s without a leader. In a slow election that sent them to the frozen node, so it is now 10 s. A consumer that fetches only from a node that is cut from its peers waits that much longer.
 

@@ -6,7 +6,7 @@
 
 **Fix.** We had thought that the node must remember across connections whose answers were cut. It need not, if every connection starts small. The first answer has 32 KiB, and each later one what the client has shown that it takes in 2 s, growing at most fourfold (`FetchWindow`).
 
-That first took a program's work between polls for its link's time, and an independent test found a batching consumer held to 32 KiB (`batching-consumer-gets-32-kib-a-poll`). So an answer now doubles while the time rises by under 2 s. On the slowest links one may then take over 15 s, so the model's bound is the timeout itself. **That find is only partly mended:** Java reaches 500 alerts a poll by its seventh, but kafka-python's answers shrink again once one takes two polls. It gets 295 a poll, where it got 45, and 500 on 5.0.0.
+That first took a program's work between polls for its link's time, which [held a batching consumer to 32 KiB](batching-consumer-gets-32-kib-a-poll.md). The socket now tells the time.
 
 Before that change, records after 80 s, for a stock consumer that was 100,000 behind:
 

@@ -8,9 +8,9 @@
 
 **Fix.** The living nodes now give that error (`StaleView`), and neighbouring partitions lie on different nodes, so that a consumer has a fetch there to fail. [The journal](../kafka-leading-consumers-away.md) has the figures of each client, also on stock Kafka, and the options.
 
-**Cost.** Each lost node fails two fetches on every connection. A partition is no longer served beside its shards. A kafka-python that has only an idle connection to the lost node may ask that one for the view, and then waits its 305 s. Before, that took its refresh of every five minutes.
+**Cost.** Each lost node fails two fetches on every connection. A partition is no longer served beside its shards. The failed fetch could [send kafka-python to the frozen node](refused-fetch-sends-kafka-python-to-the-frozen-node.md).
 
-**What stays open.** A consumer that fetches from the lost node alone, and that kafka-python. An independent test found that `roundrobin` and `cooperative-sticky` make such members, which waited 62 s (`round-robin-member-waits-for-a-frozen-node`). A placement without a period would mend most. See also [a route that fails for one consumer](consumer-cut-from-a-live-node-waits.md).
+**What stays open.** A consumer that fetches from the lost node alone, which [some assignors make](round-robin-member-waits-for-a-frozen-node.md) of a member with several partitions. See also [a route that fails for one consumer](consumer-cut-from-a-live-node-waits.md).
 
 **Tests.** `FrozenNodeTest.oneWithNeighbouringPartitionsGoesOnBeforeItsTimeout` and `StaleViewTest`. `ConsumersUnderFaultsEndToEndTest` now runs four of its five clients with stock timeouts, and allows 15 s where it allowed 60.
 Before each fault it now waits until all nodes name all brokers, so that each fault meets a whole cluster. `bench-failover --kafka` holds the 5 s after a kill, which a shared machine cannot.

@@ -32,6 +32,7 @@ import skytile.serve.kafka.BrokerView;
 import skytile.serve.kafka.Departures;
 import skytile.serve.kafka.HeardView;
 import skytile.serve.kafka.KafkaFront;
+import skytile.serve.kafka.MemberShares;
 import skytile.serve.kafka.SharedRefusals;
 import skytile.serve.topics.SurveyTopics;
 import skytile.world.FolderDisk;
@@ -52,6 +53,7 @@ final class KafkaService {
       SharedRefusals refusals,
       Supplier<BrokerView> view,
       Departures departures,
+      MemberShares shares,
       CoordinatorStore store,
       CommitRoutes commits,
       BooleanSupplier leads,
@@ -74,6 +76,7 @@ final class KafkaService {
             follower.peers().self(),
             view,
             departures,
+            shares,
             served,
             topics::refresh,
             groups,
@@ -107,6 +110,7 @@ final class KafkaService {
             SharedRefusals.among(services.peers(), live),
             view::current,
             view.departures(),
+            MemberShares.among(services.peers(), live),
             new LoggedCoordinatorStore(world, log),
             new CommitRoutes(new LoggedCommits(services.peers(), log, services.ledger()), it -> it),
             () -> log.term() != 0,
@@ -154,6 +158,7 @@ final class KafkaService {
             SharedRefusals.among(follower.peers(), List::of),
             () -> view,
             new Departures(world.loop()::nanoTime),
+            MemberShares.among(follower.peers(), List::of),
             store,
             new CommitRoutes(copied, store::addTo),
             () -> true,

@@ -41,6 +41,9 @@ public final class Sockets {
   /** Where {@code tcpi_bytes_acked} lies in Linux's {@code tcp_info}. */
   private static final int BYTES_ACKED_AT = 120;
 
+  /** And {@code tcpi_busy_time}. */
+  private static final int BUSY_MICROS_AT = 168;
+
   /** And {@code tcpi_rwnd_limited}. */
   private static final int WINDOW_MICROS_AT = 176;
 
@@ -66,6 +69,11 @@ public final class Sockets {
   /** How many bytes the other end has acknowledged; 0 if the system does not say. */
   static long acknowledgedBytes(Channel socket) {
     return info(socket, BYTES_ACKED_AT);
+  }
+
+  /** For how long it has had bytes unsent or unacknowledged; 0 if the system does not say. */
+  static long busyNanos(Channel socket) {
+    return 1000 * info(socket, BUSY_MICROS_AT);
   }
 
   /** For how long the other end's window has been full; 0 if the system does not say. */

@@ -11,7 +11,8 @@ import skytile.wire.Tag;
  *
  * @param brokers in a fixed order. At least one is live
  * @param coordinator the id of the node that has the consumer groups
- * @param alternates whether partitions always go round the nodes, which release 5.0 does not know
+ * @param alternates whether partitions lie as {@link Spread} has them, which release 5.0 does not
+ *     know
  */
 public record BrokerView(
     String clusterId, List<Broker> brokers, int coordinator, boolean alternates) {
@@ -56,21 +57,31 @@ public record BrokerView(
   }
 
   /**
-   * Partitions go round the nodes from a place that the topic's id picks. So a member with two
-   * neighbours fetches from two nodes, and {@linkplain StaleView hears} from one if the other
-   * fails. Only those of a node that is not live move.
+   * The node that leads the partition while it is live. The topic's id turns its {@link Spread}.
    */
+  Broker homeOf(ServedTopic topic, int partition) {
+    int nodes = brokers.size();
+    if (alternates) {
+      int place = Spread.placeOf(partition, topic.partitions(), nodes);
+      return brokers.get((turnOf(topic) + place) % nodes);
+    }
+    return brokers.get(
+        topic.partitions() >= nodes
+            ? (2 * partition + 1) * nodes / (2 * topic.partitions())
+            : (turnOf(topic) + partition) % nodes);
+  }
+
+  /** Only the partitions of a node that is not live move. */
   int leaderOf(ServedTopic topic, int partition) {
-    int turn = Math.floorMod(topic.id().hashCode(), Short.MAX_VALUE) + partition;
-    Broker home =
-        brokers.get(
-            !alternates && topic.partitions() >= brokers.size()
-                ? (2 * partition + 1) * brokers.size() / (2 * topic.partitions())
-                : turn % brokers.size());
+    Broker home = homeOf(topic, partition);
     if (home.isLive()) {
       return home.id();
     }
     List<Broker> live = live();
-    return live.get(turn % live.size()).id();
+    return live.get((turnOf(topic) + partition) % live.size()).id();
+  }
+
+  private static int turnOf(ServedTopic topic) {
+    return Math.floorMod(topic.id().hashCode(), Short.MAX_VALUE);
   }
 }

@@ -6,8 +6,8 @@ import java.util.function.LongSupplier;
 /**
  * How large one connection's next answer may be. A client hangs up on an answer that outlasts its
  * timeout, and asks the same again. So a connection starts small, and an answer holds only what the
- * client has shown that it takes in about two seconds. A client fetches again only once it has all
- * of the last answer, so the time until then bounds what the link needed.
+ * link has shown that it carries in about two seconds. The socket tells that time. The time until
+ * the next fetch does not, since it includes the program's own work.
  */
 final class FetchWindow {
   /** Well within any client's timeout, and several round trips of the farthest. */
@@ -16,30 +16,32 @@ final class FetchWindow {
   /** A link that is shaped lets a small answer pass much quicker than a large one. */
   private static final int MOST_GROWTH = 4;
 
+  /** When the client is late though the socket was quick, a proxy may hide the link. */
+  private static final int WARY_GROWTH = 2;
+
   private final LongSupplier nanos;
+  private final LongSupplier linkNanos;
   private final int leastBytes;
   private long bytes;
   private long sentBytes;
   private long sentNanos;
-  private long lastTakenNanos;
+  private long sentLinkNanos;
 
-  FetchWindow(int leastBytes, LongSupplier nanos) {
+  /** The second clock runs only while the link carries bytes. */
+  FetchWindow(int leastBytes, LongSupplier nanos, LongSupplier linkNanos) {
     this.leastBytes = leastBytes;
     bytes = leastBytes;
     this.nanos = nanos;
+    this.linkNanos = linkNanos;
   }
 
   /** Hears that a fetch has come, and gives the most that its answer may hold. */
   long open() {
     if (sentBytes > 0) {
-      long taken = nanos.getAsLong() - sentNanos;
-      double aimsShare = (double) AIM.toNanos() / taken;
-      if (aimsShare < 1 && lastTakenNanos > 0 && taken - lastTakenNanos < AIM.toNanos()) {
-        // The time may be the program's own work between polls, which a larger answer will show.
-        aimsShare = 2;
-      }
-      lastTakenNanos = taken;
-      long shown = (long) (sentBytes * Math.min(aimsShare, MOST_GROWTH));
+      long carriedNanos = Math.max(1, linkNanos.getAsLong() - sentLinkNanos);
+      double aimsShare = (double) AIM.toNanos() / carriedNanos;
+      int growth = nanos.getAsLong() - sentNanos > AIM.toNanos() ? WARY_GROWTH : MOST_GROWTH;
+      long shown = (long) (sentBytes * Math.min(aimsShare, growth));
       long next = aimsShare < 1 ? shown : Math.max(bytes, shown);
       bytes = Math.clamp(next, leastBytes, KafkaLimits.MAX_FETCH_BYTES);
       sentBytes = 0;
@@ -50,5 +52,6 @@ final class FetchWindow {
   void sent(long answerBytes) {
     sentBytes = answerBytes;
     sentNanos = nanos.getAsLong();
+    sentLinkNanos = answerBytes > 0 ? linkNanos.getAsLong() : 0;
   }
 }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingInt;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
@@ -65,14 +66,20 @@ final class IgnoredAssignment {
   }
 
   private Map<String, Integer> countsOf(byte[] assignment) {
+    return partitionsOf(assignment, front).stream()
+        .collect(groupingBy(TopicPartition::topic, summingInt(_ -> 1)));
+  }
+
+  /** Those of a classic member's assignment that exist. */
+  static List<TopicPartition> partitionsOf(byte[] assignment, KafkaFront front) {
     try {
       return ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(assignment))
           .partitions()
           .stream()
           .filter(it -> front.find(it.topic(), it.partition()).isPresent())
-          .collect(groupingBy(TopicPartition::topic, summingInt(_ -> 1)));
+          .toList();
     } catch (SchemaException notOfAConsumer) {
-      return Map.of();
+      return List.of();
     }
   }
 }

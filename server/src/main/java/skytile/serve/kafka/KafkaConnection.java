@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
 import skytile.limit.Origin;
+import skytile.serve.http.LinkClock;
 import skytile.world.BadInput;
 import skytile.world.Futures;
 import skytile.world.Unavailable;
@@ -36,6 +37,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   private final SocketChannel channel;
   private final KafkaLimits limits;
   private final Origin origin;
+  private final LinkClock link;
   private final KafkaSession session;
   private ByteBuf input = Unpooled.buffer(0);
   private Limiter.@Nullable Permit inputPermit;
@@ -52,11 +54,13 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     this.channel = channel;
     this.origin = origin;
     this.limits = limits;
+    link = new LinkClock(channel);
     session =
         new KafkaSession(
             front,
             limits,
             this,
+            link,
             channel.remoteAddress().getAddress(),
             channel.localAddress().getAddress().getHostAddress());
   }
@@ -181,6 +185,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     waitingSinceNanos = System.nanoTime();
     isWorking = false;
     CompletableFuture<Void> sent = new CompletableFuture<>();
+    boolean mayBeLarge = answer.reserved() > 0;
     channel
         .writeAndFlush(answer.framed())
         .addListener(
@@ -192,6 +197,9 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
               }
               sent.complete(null);
             });
+    if (mayBeLarge) {
+      link.watch();
+    }
     return sent;
   }
 

@@ -30,6 +30,7 @@ public record KafkaFront(
     int self,
     Supplier<BrokerView> view,
     Departures departures,
+    MemberShares shares,
     ServedTopics topics,
     Runnable refreshTopics,
     ConsumerGroups groups,

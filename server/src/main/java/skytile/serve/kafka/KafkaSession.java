@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
@@ -67,6 +68,7 @@ final class KafkaSession implements AutoCloseable {
   private final SaslLogin login;
   private final IgnoredAssignment ignored;
   private final StaleView stale;
+  private final Bystander bystander;
   private final FetchWindow window;
   private ClientInformation software = ClientInformation.EMPTY;
   private Holder client;
@@ -78,6 +80,7 @@ final class KafkaSession implements AutoCloseable {
       KafkaFront front,
       KafkaLimits limits,
       Holder connection,
+      LongSupplier linkNanos,
       InetAddress address,
       String reachedAt) {
     this.reachedAt = reachedAt;
@@ -88,7 +91,8 @@ final class KafkaSession implements AutoCloseable {
     login = new SaslLogin(front.logins());
     ignored = new IgnoredAssignment(front);
     stale = new StaleView(front.departures());
-    window = new FetchWindow(limits.firstFetchBytes(), System::nanoTime);
+    bystander = new Bystander(front, address.getHostAddress());
+    window = new FetchWindow(limits.firstFetchBytes(), System::nanoTime, linkNanos);
     client = connection;
     partitions = new OpenPartitions(client, limits.input(), front.refusals());
     slot = limits.connections().take(client, 1);
@@ -110,10 +114,11 @@ final class KafkaSession implements AutoCloseable {
             .bytesWhileWaiting(bytes.limit())
             .ifPresent(it -> input.resize(Math.min(it, decodedBytes)));
         try (var _ = GroupListings.include(request) ? GroupListings.awaitTurn(client) : null) {
-          answer.set(
-              request.header().toResponseHeader(),
-              ignored.amend(handle(request, answer)),
-              request.version());
+          ApiMessage body = ignored.amend(handle(request, answer));
+          if (stale.isKafkaPython()) {
+            bystander.see(request, body);
+          }
+          answer.set(request.header().toResponseHeader(), body, request.version());
         }
       }
       return answer;
@@ -132,7 +137,7 @@ final class KafkaSession implements AutoCloseable {
   boolean rest() {
     partitions.closeReaders();
     // The doubts of a refused offset would be lost with the connection.
-    return !stale.hangsUp() || partitions.refusals().size() > 0;
+    return !stale.hangsUp(bystander::whileQuiet) || partitions.refusals().size() > 0;
   }
 
   /** For when no request is in progress. */
@@ -152,7 +157,8 @@ final class KafkaSession implements AutoCloseable {
                 it.data().clientSoftwareName(), it.data().clientSoftwareVersion());
         yield request.versions();
       }
-      case HeartbeatRequest _ when stale.hangsUp() ->
+      case HeartbeatRequest it
+          when stale.hangsUp(() -> bystander.atHeartbeat(it.data().memberId())) ->
           throw new Unavailable("a node has left, of which the client may not know");
       case SaslHandshakeRequest it -> login.begin(it);
       case SaslAuthenticateRequest it -> authenticate(it.data().authBytes());
@@ -179,7 +185,7 @@ final class KafkaSession implements AutoCloseable {
       case MetadataRequest it -> new MetadataAnswers(front, view()).metadata(it, answer);
       case FindCoordinatorRequest it -> new MetadataAnswers(front, view()).coordinator(it);
       case ListOffsetsRequest it -> new OffsetAnswers(front, partitions, abandoned).list(it);
-      case FetchRequest it -> fetch(it.data(), answer);
+      case FetchRequest it -> fetch(request.header().clientId(), it.data(), answer);
       case ProduceRequest it -> ToolAnswers.refuse(it.data());
       case DescribeConfigsRequest it -> ToolAnswers.configs(it.data(), front, limits);
       case DescribeAclsRequest _ -> ToolAnswers.acls();
@@ -199,10 +205,10 @@ final class KafkaSession implements AutoCloseable {
   }
 
   /** A connection that fetches is one of its group's streams. */
-  private FetchResponseData fetch(FetchRequestData request, KafkaAnswer answer) {
+  private FetchResponseData fetch(String clientId, FetchRequestData request, KafkaAnswer answer) {
     login.group().ifPresent(it -> it.openStream(client));
     long windowBytes = window.open();
-    if (stale.refusesFetch()) {
+    if (stale.refusesFetch(() -> bystander.atFetch(clientId, request))) {
       return Fetching.refusal(request);
     }
     Optional<BytePace> pace = login.group().flatMap(GroupAllowance::pace);

@@ -177,7 +177,7 @@ final class Refusals {
     return hashOf(partition + " " + client);
   }
 
-  private static long hashOf(String text) {
+  static long hashOf(String text) {
     return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getLeastSignificantBits();
   }
 

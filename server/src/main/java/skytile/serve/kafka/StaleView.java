@@ -1,6 +1,7 @@
 package skytile.serve.kafka;
 
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import skytile.cluster.Timeouts;
 
 /**
@@ -18,7 +19,7 @@ final class StaleView {
   private final Departures departures;
   private final long openedNanos;
   private long refusedNanos;
-  private boolean mayHangUp = true;
+  private boolean isKafkaPython = true;
 
   StaleView(Departures departures) {
     this.departures = departures;
@@ -28,16 +29,18 @@ final class StaleView {
 
   /**
    * Whether this fetch must be told of a change of leader. That happens twice, since at first the
-   * client may ask a node that has yet to hear the news.
+   * client may ask a node that has yet to hear the news. It stays due for a {@link Bystander}, who
+   * may yet be given a partition that has moved.
    */
-  boolean refusesFetch() {
+  boolean refusesFetch(BooleanSupplier isBystander) {
     boolean isDue =
         departures.hasComeSince(Duration.ZERO, refusedNanos)
             || departures.hasComeSince(Timeouts.ANSWER, refusedNanos);
-    if (isDue) {
-      refusedNanos = departures.nowNanos();
+    if (!isDue || (isKafkaPython && isBystander.getAsBoolean())) {
+      return false;
     }
-    return isDue;
+    refusedNanos = departures.nowNanos();
+    return true;
   }
 
   /**
@@ -45,14 +48,20 @@ final class StaleView {
    * frozen node, and kcat ends if all of its connections are closed.
    */
   void askedForVersions() {
-    mayHangUp = false;
+    isKafkaPython = false;
+  }
+
+  boolean isKafkaPython() {
+    return isKafkaPython;
   }
 
   /**
    * Asked at a heartbeat, and while the connection is quiet. kafka-python may be waiting for the
    * lost node alone, and so have no fetch here to refuse.
    */
-  boolean hangsUp() {
-    return mayHangUp && departures.hasComeSince(HANG_UP_AFTER, openedNanos);
+  boolean hangsUp(BooleanSupplier isBystander) {
+    return isKafkaPython
+        && departures.hasComeSince(HANG_UP_AFTER, openedNanos)
+        && !isBystander.getAsBoolean();
   }
 }

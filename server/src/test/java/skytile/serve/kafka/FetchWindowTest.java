@@ -15,6 +15,7 @@ class FetchWindowTest {
   private static final double TIMEOUT_SECONDS = 30;
 
   private double seconds;
+  private double linkSeconds;
 
   @Test
   void aConsumerThatIsBehindFillsMostOfAnyLinkAndNeverTimesOut() {
@@ -31,8 +32,8 @@ class FetchWindowTest {
         window.sent(bytes);
         double taken = roundTrip + Math.max(0, bytes - burst) / rate;
         burst = Math.max(0, burst - bytes);
-        assertThat(taken).as("seed %s", seed).isLessThan(TIMEOUT_SECONDS);
-        seconds += taken;
+        assertThat(taken).as("seed %s", seed).isLessThan(TIMEOUT_SECONDS / 2);
+        carry(taken);
         got += bytes;
       }
       assertThat(got / (seconds - start)).as("seed %s", seed).isGreaterThan(0.7 * rate);
@@ -44,8 +45,11 @@ class FetchWindowTest {
     for (double work : List.of(2.5, 5.0, 60.0)) {
       FetchWindow window = window();
       for (int fetch = 0; fetch < 10; fetch++) {
-        window.sent(window.open());
-        seconds += work;
+        long bytes = window.open();
+        window.sent(bytes);
+        carry(0.01);
+        // Each poll takes a megabyte at most, and the next fetch waits for the last.
+        seconds += work * Math.ceilDiv(bytes, 1 << 20);
       }
       assertThat(window.open()).isEqualTo(KafkaLimits.MAX_FETCH_BYTES);
     }
@@ -56,18 +60,18 @@ class FetchWindowTest {
     FetchWindow window = window();
     for (int fetch = 0; fetch < 4; fetch++) {
       window.sent(window.open());
-      seconds += 0.1;
+      carry(0.1);
     }
     assertThat(window.open()).isEqualTo(KafkaLimits.MAX_FETCH_BYTES);
     window.sent(500);
-    seconds += 0.3;
+    carry(0.3);
     window.open();
     window.sent(0);
     seconds += 60;
     assertThat(window.open()).isEqualTo(KafkaLimits.MAX_FETCH_BYTES);
 
     window.sent(KafkaLimits.MAX_FETCH_BYTES);
-    seconds += 16;
+    carry(16);
     assertThat(window.open()).as("on a link that has slowed").isBetween(1_000_000L, 1_100_000L);
   }
 
@@ -95,7 +99,15 @@ class FetchWindowTest {
     assertThat(sizes).allMatch(it -> it > 4000 && it <= carriedBytes);
   }
 
+  private void carry(double taken) {
+    seconds += taken;
+    linkSeconds += taken;
+  }
+
   private FetchWindow window() {
-    return new FetchWindow(KafkaLimits.FIRST_FETCH_BYTES, () -> (long) (seconds * 1e9));
+    return new FetchWindow(
+        KafkaLimits.FIRST_FETCH_BYTES,
+        () -> (long) (seconds * 1e9),
+        () -> (long) (linkSeconds * 1e9));
   }
 }

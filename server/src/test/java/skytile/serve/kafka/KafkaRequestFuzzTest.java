@@ -128,7 +128,12 @@ class KafkaRequestFuzzTest {
   private KafkaSession sessionFor(byte[] request) {
     KafkaSession session =
         new KafkaSession(
-            fronts.front(0), limits, Holder.NODE, InetAddress.getLoopbackAddress(), "127.0.0.1");
+            fronts.front(0),
+            limits,
+            Holder.NODE,
+            () -> 0,
+            InetAddress.getLoopbackAddress(),
+            "127.0.0.1");
     if (mayWait(request)) {
       CompletableFuture.delayedExecutor(2, TimeUnit.MILLISECONDS).execute(session::abandon);
     }

@@ -42,17 +42,19 @@ class StaleViewTest {
     ofAnotherClient.askedForVersions();
 
     hearAway(0);
-    assertThat(quiet.hangsUp()).isFalse();
+    assertThat(quiet.hangsUp(() -> false)).isFalse();
     pass(StaleView.HANG_UP_AFTER);
 
-    assertThat(quiet.hangsUp()).isTrue();
-    assertThat(List.of(ofAnotherClient, new StaleView(departures))).noneMatch(StaleView::hangsUp);
+    assertThat(quiet.hangsUp(() -> true)).as("on a bystander").isFalse();
+    assertThat(quiet.hangsUp(() -> false)).isTrue();
+    assertThat(List.of(ofAnotherClient, new StaleView(departures)))
+        .noneMatch(it -> it.hangsUp(() -> false));
   }
 
   private List<Integer> secondsOfRefusals(StaleView connection) {
     List<Integer> refused = new ArrayList<>();
     for (int second = 0; second < 100; second++) {
-      if (connection.refusesFetch()) {
+      if (connection.refusesFetch(() -> false)) {
         refused.add(second);
       }
       pass(Duration.ofSeconds(1));

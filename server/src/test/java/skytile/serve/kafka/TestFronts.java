@@ -123,6 +123,7 @@ public final class TestFronts implements AutoCloseable {
               id,
               () -> viewAt(self),
               new Departures(System::nanoTime),
+              new MemberShares(System::nanoTime, it -> fronts.forEach(to -> to.shares().hear(it))),
               topics,
               () -> unheard.ifPresent(topics::serve),
               groups,
