@@ -210,6 +210,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | entry | what it decided |
 | --- | --- |
 | [A second reading of release 5's changed tests](second-reading-of-tests.md) | Six had become weaker, and one could no longer see the fault that it was written for |
+| [Second readings before release 5.1](second-readings.md) | A narrowed test had hidden a node that never recovers. Also which loosened tests are still unsettled |
 | [The benchmark](benchmark.md) | Timed subscribers only count and checksum, and a second read goes through the verifier |
 | [A gauge for steady loads](paced-bench.md) | Thousands of subscribers are checked after the clock stops; the figures from before the owners kept any state |
 | [Modules](modules.md) | The build has modules, of which `lab` holds what no survey runs, and the server's folders follow an exposure |
@@ -239,7 +240,8 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [A resend depends on its receipt alone](resend-by-receipt.md) | A resend is tried under each camera and statement of units that it may have had, and its receipt picks one |
 | [After a fork, a number proves nothing](numbers-after-a-fork.md) | Every place that compares by a number, and the one class that compares by content |
 | [Kafka's offsets without a clock](kafka-offsets-without-a-clock.md) | Ranges are drawn, fit a double, and a fetch past the end is refused |
-| [Kafka's commits at a fork](commits-at-a-fork.md) | The founding entry carries them, and a forgotten group gets a stand-in that suits both reset policies |
+| [Kafka's commits at a fork](commits-at-a-fork.md) | The founding entry carries them, and a group that may have been forgotten starts at the beginning. Stand-in offsets gave wrong answers, and lost |
+| [Leading Kafka's consumers away](kafka-leading-consumers-away.md) | Living nodes make a stock client look again, so that it need not wait out its timeout on a frozen one |
 | [Claims and plain remarks](claims-and-plain-remarks.md) | The survey's statement settles only what a file leaves open, and a remark on a default must be plain |
 | [What subscribers hold](subscribers-memory.md) | All that a connection, partition, stream or answer holds, and where it is counted |
 | [Timelines](timelines.md) | Each restore, promotion and `go-on` draws a random id, in place of the record of losses |
@@ -300,6 +302,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [Design reviews](design-review.md) | What six readings of the code merged, renamed and deleted, and what they left |
 | [Ways to wrong bytes](ways-to-wrong-bytes.md) | Five suspects in the caches of streams, of which one gave wrong alerts |
 | [Settling the promises](settling-the-promises.md) | What release 4 had weakened or contradicted, and how each was settled |
+| [Settling those of release 5.0](promises-of-release-5.0-settled.md) | Where its documents disagreed, and which guarantees of 4.1 went back in |
 | [The audit of the tests](test-audit.md) | Which loosened tests still catch their bugs |
 | [Tests for outdated scripts](tests-for-outdated-scripts.md) | The tests that guard twenty old bugs, and the scripts' copies for release 5 |
 | [The bugs' scripts on release 5](shared-bugs-on-release-5.md) | All 209 were run: each that was not kept, and why |

@@ -6,24 +6,23 @@ Each file says how a bug was found, its cause, its fix and its test. [Some cause
 
 These are [the known issues](../../README.md#known-issues).
 
-- [cut-off-watcher-counts-as-dead](cut-off-watcher-counts-as-dead.md)
+- [old-watcher-mixes-an-own-flux-within-an-exposure](old-watcher-mixes-an-own-flux-within-an-exposure.md)
+- [restore-forgets-a-watcher-that-is-away](restore-forgets-a-watcher-that-is-away.md)
+- [second-coverage-is-not-awaited](second-coverage-is-not-awaited.md)
 - [plain-contradictions-still-pass](plain-contradictions-still-pass.md)
 - [javascript-client-commits-past-the-end](javascript-client-commits-past-the-end.md)
 - [old-mirror-gives-a-timeline-other-offsets](old-mirror-gives-a-timeline-other-offsets.md)
+- [refused-consumer-is-told-a-wrong-end](refused-consumer-is-told-a-wrong-end.md)
 - [stranger-moves-an-anonymous-group](stranger-moves-an-anonymous-group.md)
 - [backlog-reaches-many-subscribers-late](backlog-reaches-many-subscribers-late.md)
 - [stock-consumer-waits-for-a-frozen-node](stock-consumer-waits-for-a-frozen-node.md)
-- [fetch-that-outlasts-its-timeout-never-ends](fetch-that-outlasts-its-timeout-never-ends.md)
+- [round-robin-member-waits-for-a-frozen-node](round-robin-member-waits-for-a-frozen-node.md)
+- [refused-fetch-sends-kafka-python-to-the-frozen-node](refused-fetch-sends-kafka-python-to-the-frozen-node.md)
+- [consumer-cut-from-a-live-node-waits](consumer-cut-from-a-live-node-waits.md)
 - [flooding-group-delays-the-others](flooding-group-delays-the-others.md)
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)
-- [replica-slow-for-another-cause](replica-slow-for-another-cause.md)
-- [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
-- [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
-- [sound-backup-refused-after-topics-are-remade](sound-backup-refused-after-topics-are-remade.md)
 - [old-mirror-refuses-a-pinned-digest](old-mirror-refuses-a-pinned-digest.md)
 - [latest-schema-cannot-read-old-alerts](latest-schema-cannot-read-old-alerts.md)
-- [late-exposure-hides-tonights-outbursts](late-exposure-hides-tonights-outbursts.md)
-- [catalog-of-5.0-cannot-be-added-again](catalog-of-5.0-cannot-be-added-again.md)
 - [schema-text-gives-the-old-rise-rate](schema-text-gives-the-old-rise-rate.md)
 - [lone-node-stopped-saving](lone-node-stopped-saving.md)
 - [node-vanished-in-backup](node-vanished-in-backup.md)
@@ -45,6 +44,8 @@ Each file says why no fix can go further.
 
 ### Alerts, matching and limits
 
+- [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
+- [edited-header-schema-breaks-fastavro](edited-header-schema-breaks-fastavro.md)
 - [older-column-loses-its-name](older-column-loses-its-name.md)
 - [a-lost-exposures-withdrawal-hit-its-successor](a-lost-exposures-withdrawal-hit-its-successor.md)
 - [chain-outlives-the-overlay](chain-outlives-the-overlay.md)
@@ -81,6 +82,8 @@ Each file says why no fix can go further.
 
 ### Backups, restores, loads and exports
 
+- [earlier-release-replaces-a-later-backup](earlier-release-replaces-a-later-backup.md)
+- [sound-backup-refused-after-topics-are-remade](sound-backup-refused-after-topics-are-remade.md)
 - [backup-of-release-1-gives-a-stack-trace](backup-of-release-1-gives-a-stack-trace.md)
 - [export-loaded-with-a-declared-time](export-loaded-with-a-declared-time.md)
 - [export-loads-back-without-withdrawals](export-loads-back-without-withdrawals.md)
@@ -167,6 +170,16 @@ Each file says why no fix can go further.
 
 ### Kafka
 
+- [batching-consumer-gets-32-kib-a-poll](batching-consumer-gets-32-kib-a-poll.md)
+- [consumer-behind-starves-at-the-replay-limit](consumer-behind-starves-at-the-replay-limit.md)
+- [consumer-dies-as-the-coordinator-closes](consumer-dies-as-the-coordinator-closes.md)
+- [dead-consumers-refusal-misleads-its-neighbours](dead-consumers-refusal-misleads-its-neighbours.md)
+- [end-offsets-are-old-after-a-restore](end-offsets-are-old-after-a-restore.md)
+- [fetch-that-outlasts-its-timeout-never-ends](fetch-that-outlasts-its-timeout-never-ends.md)
+- [forgotten-group-still-skips](forgotten-group-still-skips.md)
+- [program-that-starts-itself-skips-after-a-restore](program-that-starts-itself-skips-after-a-restore.md)
+- [rounded-stand-in-skips-exposures](rounded-stand-in-skips-exposures.md)
+- [seeking-consumers-hold-up-a-node](seeking-consumers-hold-up-a-node.md)
 - [offset-query-fails-as-partitions-move](offset-query-fails-as-partitions-move.md)
 - [pattern-subscriptions-stop-coordinators](pattern-subscriptions-stop-coordinators.md)
 - [classic-group-waits-under-each-leader](classic-group-waits-under-each-leader.md)
@@ -400,6 +413,7 @@ Each file says why no fix can go further.
 
 ### Nodes, disks and replicas
 
+- [replica-slow-for-another-cause](replica-slow-for-another-cause.md)
 - [healing-nodes-are-not-reachable](healing-nodes-are-not-reachable.md)
 - [backlog-of-largest-exposures-ends-nodes](backlog-of-largest-exposures-ends-nodes.md)
 - [unexplained-stops](unexplained-stops.md)
@@ -458,6 +472,9 @@ Each file says why no fix can go further.
 
 ### Reading tables
 
+- [arithmetic-on-the-stated-unit-passes](arithmetic-on-the-stated-unit-passes.md)
+- [catalog-of-5.0-cannot-be-added-again](catalog-of-5.0-cannot-be-added-again.md)
+- [own-error-ignores-an-undeclared-flux](own-error-ignores-an-undeclared-flux.md)
 - [odd-zero-point-passes-a-statement](odd-zero-point-passes-a-statement.md)
 - [radius-in-light-years-taken-for-arcsec](radius-in-light-years-taken-for-arcsec.md)
 - [row-names-beside-a-chip](row-names-beside-a-chip.md)
@@ -544,6 +561,11 @@ Each file says why no fix can go further.
 
 ### Requests, streams and look-ups
 
+- [corrected-date-comes-back-to-hide-outbursts](corrected-date-comes-back-to-hide-outbursts.md)
+- [few-filters-at-the-rear-never-catch-up](few-filters-at-the-rear-never-catch-up.md)
+- [late-exposure-hides-tonights-outbursts](late-exposure-hides-tonights-outbursts.md)
+- [one-clients-stream-holds-everybody](one-clients-stream-holds-everybody.md)
+- [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
 - [the-rear-holds-up-an-idle-node](the-rear-holds-up-an-idle-node.md)
 - [513-parts-get-400](513-parts-get-400.md)
@@ -702,6 +724,7 @@ Each file says why no fix can go further.
 
 ### Tests and documents
 
+- [guides-first-upload-loses-its-coverage](guides-first-upload-loses-its-coverage.md)
 - [check-upgrade-had-rotted](check-upgrade-had-rotted.md)
 - [documents-disagree](documents-disagree.md)
 - [format-three-test-failed-once](format-three-test-failed-once.md)
@@ -718,6 +741,7 @@ Each file says why no fix can go further.
 
 ### Upgrades
 
+- [own-flux-flips-in-a-rolling-upgrade](own-flux-flips-in-a-rolling-upgrade.md)
 - [compaction-forgets-upgraded-mirrors-alerts](compaction-forgets-upgraded-mirrors-alerts.md)
 - [earlier-release-check-missing-on-a-refilled-node](earlier-release-check-missing-on-a-refilled-node.md)
 - [format-1-shard-proved-by-counts](format-1-shard-proved-by-counts.md)
@@ -736,6 +760,15 @@ Each file says why no fix can go further.
 
 ### The watcher and `ingest`
 
+- [cut-off-watcher-counts-as-dead](cut-off-watcher-counts-as-dead.md)
+- [live-watcher-replaces-its-namesake](live-watcher-replaces-its-namesake.md)
+- [one-extra-coverage-stops-every-later-exposure](one-extra-coverage-stops-every-later-exposure.md)
+- [restarted-watcher-never-gets-its-receipt](restarted-watcher-never-gets-its-receipt.md)
+- [share-record-lies-on-the-share](share-record-lies-on-the-share.md)
+- [stopped-watcher-is-retired-with-its-chips](stopped-watcher-is-retired-with-its-chips.md)
+- [watcher-dies-when-its-exposure-is-saved-meanwhile](watcher-dies-when-its-exposure-is-saved-meanwhile.md)
+- [watcher-judges-coverage-by-its-own-chips](watcher-judges-coverage-by-its-own-chips.md)
+- [watchers-chips-keep-earlier-units](watchers-chips-keep-earlier-units.md)
 - [watcher-started-without-its-share](watcher-started-without-its-share.md)
 - [dead-writers-stop-the-survey-unseen](dead-writers-stop-the-survey-unseen.md)
 - [band-in-name-holds-whole-exposure](band-in-name-holds-whole-exposure.md)
@@ -888,7 +921,6 @@ Each file says why no fix can go further.
 - [seal-misses-the-id-of-a-table-in-counts](seal-misses-the-id-of-a-table-in-counts.md)
 - [seal-mjd-is-no-longer-tai](seal-mjd-is-no-longer-tai.md)
 - [seal-passes-a-part-file-beside-loose-chips](seal-passes-a-part-file-beside-loose-chips.md)
-- [second-coverage-is-not-awaited](second-coverage-is-not-awaited.md)
 - [skip-leaves-the-watcher-waiting](skip-leaves-the-watcher-waiting.md)
 - [skipped-row-keeps-its-limit](skipped-row-keeps-its-limit.md)
 - [skipped-row-stops-a-camera-with-coverage](skipped-row-stops-a-camera-with-coverage.md)

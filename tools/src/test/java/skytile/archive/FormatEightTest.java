@@ -14,18 +14,18 @@ class FormatEightTest extends DeclaredSurveyChecks {
     super(
         new Fixture(
             "format-8.zip",
-            "47c7b45b-e6fc-4f28-840f-cf07d9077830",
-            1050,
-            "a72a3185e1cb5444e6ea6f42018f8a51c3bb1954ca0eae78f770b01b56b96128",
+            "b5c1974c-4a0f-432f-8105-3c43b468ea6e",
+            1047,
+            "da97fc7f9b3ff58063061a0fd7410843919fa17eb82af00d56a8319b31965c32",
             true),
         Map.of(
             "alerts",
-            "3e9b763dafa96500183f369e011f9a687a940e2448e14a603a25a78e43699aea",
+            "5de657c89c7f3ce7aac31c15bd792614c98372153a26e818545e487098157476",
             "hosted",
-            "accaf24c55c2bc4dba4a9c7b1e30231ddc8b1d7807bf2515deac83461858c694",
+            "72092d032c03611a23dcf140c840a800203e1e6dfdd7f84b48c89d868acde878",
             "risen",
-            "52055e08be7439c1e3575954ad659013ed463a76a3fbdbdbae8fb8a385913976"),
-        "f6140e443827d335-3b8b22f6f800012.0000000000000000-0");
+            "de995b17ab1a1186fc457cccb5d7cfe7495470b93ac9a9ad4f42b11ca28d0ab9"),
+        "539366e841a873d8-3b8b8308e800012.0000000000000000-0");
   }
 
   @Override
