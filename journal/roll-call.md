@@ -72,6 +72,6 @@ Replacing the token in mid-exposure lost nothing, but showed a hang: the open re
 ## What is left
 
 - Two watchers whose earliest chips differ by under a second send different times. The smaller group now holds the deadline, where it used to be lost. The manual asks for the line `mjd` there.
-- A watcher that has never reached this cluster is unknown to it. That includes one that stays away through [a restore or a promotion](bugs/restore-forgets-a-watcher-that-is-away.md).
+- A watcher that has never reached this cluster is unknown to it. [Backups and mirrors carry the list](bugs/restore-forgets-a-watcher-that-is-away.md), but not a watcher that began after their copy.
 - A share's client may cache a folder's times, and then hides new files from any look.
 - Chips that a plain `ingest` has sent keep the units under which it read them, if others are stated while they wait. [A watcher's no longer do](bugs/watchers-chips-keep-earlier-units.md).

@@ -20,6 +20,9 @@ import skytile.world.Urls;
  * for the node's own certificate, so it does not notice a public one being added or running out.
  */
 public final class NodeRequests {
+  /** Nodes know earlier releases, which read tables in another way, by their lack of a number. */
+  private static final String AGENT = "skytile/5.1";
+
   private NodeRequests() {}
 
   /** Without a file of authorities, it trusts the system's. */
@@ -43,7 +46,7 @@ public final class NodeRequests {
     boolean asksForOwn =
         node.getScheme().equals("https") && http.sslParameters().getServerNames() != null;
     return HttpRequest.newBuilder(Urls.below(asksForOwn ? byAddress(node) : node, target))
-        .header("User-Agent", "skytile");
+        .header("User-Agent", AGENT);
   }
 
   /** The JDK sends a chosen server name only where the URL has no name of its own. */

@@ -39,6 +39,11 @@ public record DeclaredColumn(
         .toList();
   }
 
+  /** Whether its values are saved as other numbers than the table has. */
+  public boolean isScaled() {
+    return storage.isScaled();
+  }
+
   /** Adds the row's value, unless it has none. */
   public void read(Row row, ExtrasBuffer into) {
     if (hasValue(row)) {

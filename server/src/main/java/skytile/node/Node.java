@@ -93,6 +93,8 @@ final class Node {
     world = new RealWorld("", onBug).world();
     log = new RatisLog(world, network(self.logPort()), Wiring.log(settings, data));
     CatalogShelf shelf = data.catalogs();
+    Disk root = new FolderDisk(data.root());
+    Wiring.inheritSenders(shards, root);
     services =
         new Services(
             world,
@@ -100,7 +102,7 @@ final class Node {
             store,
             new RegisterStore(new FolderDisk(data.register()), RegisterStore.PAGE_ROWS),
             new FolderDisk(data.exposures()),
-            new FolderDisk(data.root()),
+            root,
             data.heads(settings.get(Setting.HEAD_LOG_NIGHTS)),
             shelf,
             _ -> log,

@@ -14,6 +14,7 @@ import skytile.match.MatchSizes;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.save.access.HistoryCheck;
+import skytile.save.chips.RosterCopy;
 import skytile.save.consumers.CoordinatorState;
 import skytile.save.files.FileSettings;
 import skytile.save.ledger.BacklogBound;
@@ -109,6 +110,15 @@ public final class Wiring {
     return contents.fork().isEmpty()
         ? List.of()
         : CommitCopy.read(shards).orElse(CommitCopy.NONE).toFound(System.currentTimeMillis());
+  }
+
+  /** The loaded shards lose their copy once they are checked, so this comes before the start. */
+  static void inheritSenders(Disk shards, Disk root) {
+    if (BackupContents.read(shards).flatMap(BackupContents::fork).isPresent()) {
+      CommitCopy.read(shards)
+          .flatMap(CommitCopy::senders)
+          .ifPresent(it -> RosterCopy.begin(root, it));
+    }
   }
 
   /** Without {@code contents}, a load would otherwise found an empty survey for good. */

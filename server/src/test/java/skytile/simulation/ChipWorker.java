@@ -28,7 +28,7 @@ final class ChipWorker {
   private final Site site;
   private final Machine node;
   private ChipHeading sent;
-  private final ChipBody body;
+  private ChipBody body;
 
   /** Each of its connections has its own number. */
   private int connection;
@@ -80,13 +80,23 @@ final class ChipWorker {
 
   /** As the offer of a watcher, which has this one chip. */
   void offer(ChipOffer offer) {
+    offer(offer, sent.chips());
+  }
+
+  /** The same for one that so far has only a coverage. */
+  void offerCoverage(ChipOffer offer) {
+    body = new ChipBody(List.of(), GivenCoverage.NONE, sent.chips(), false);
+    offer(offer, List.of());
+  }
+
+  private void offer(ChipOffer offer, List<Integer> chips) {
     sent =
         new ChipHeading(
             sent.heading(),
             sent.previous(),
             false,
             sent.terms(),
-            sent.chips(),
+            chips,
             Optional.of(offer),
             sent.units());
     send();

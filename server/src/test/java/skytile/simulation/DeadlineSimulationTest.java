@@ -345,6 +345,23 @@ class DeadlineSimulationTest {
   }
 
   @Test
+  void itsChipsAlsoOutlastAnOfferOfCoverageAlone() {
+    start(1, 2, 1);
+    attend(List.of());
+    ChipWorker own = new ChipWorker(site, client, 1, 1, Band.R, List.of());
+    own.offer(new ChipOffer(7, 1));
+    answerUntil(new ChipOffer(7, 1), own::isSaved);
+    ChipWorker coverage = new ChipWorker(site, client, 2, 1, Band.R, List.of());
+    coverage.offerCoverage(new ChipOffer(7, 2));
+    rest(1000);
+    coverage.leave();
+    tell(new Attend(new ChipOffer(7, 3), Optional.empty(), FOLDER, List.of(), 0, true, origin));
+    ChipWorker others = sending(2);
+    rest(60_000);
+    assertThat(others.answer).isEmpty();
+  }
+
+  @Test
   void oneThatRanBesideAWatcherDoesNotSpeakForItThoughTheyHaveOneName() {
     start(1, 2, 1);
     for (int turn = 0; turn < 5; turn++) {

@@ -7,6 +7,7 @@ import static skytile.telescope.TestFiles.HEADER;
 import static skytile.telescope.TestFiles.manifest;
 import static skytile.telescope.TestFiles.write;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
@@ -36,7 +37,11 @@ import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.exposure.Chips;
 import skytile.node.TestCluster;
+import skytile.node.TestMirror;
+import skytile.serve.coordinator.CommitCopy;
+import skytile.serve.http.RawClient;
 import skytile.world.Await;
+import skytile.world.FolderDisk;
 import skytile.world.Folders;
 import skytile.world.KnownBug;
 
@@ -560,19 +565,70 @@ class ChipManifestsEndToEndTest {
             Outcome.Saved.class, saved -> assertThat(saved.receipt()).isEqualTo(receipt));
   }
 
-  @Test
-  @KnownBug(value = "restore-forgets-a-watcher-that-is-away", fails = "saved without it")
-  void aRestoredClusterKnowsOfAWatcherThatIsAway() throws Exception {
+  private void promoteAMirrorThatKnowsAWatcher() throws Exception {
+    int port = cluster.local().urls().getFirst().getPort();
+    try (TestMirror mirror = new TestMirror(dir.resolve("mirror"))) {
+      mirror.start(cluster.local().urls());
+      mirror.awaitReady();
+      Await.until(
+          "the mirror has the watcher",
+          () ->
+              CommitCopy.read(new FolderDisk(dir.resolve("mirror")))
+                  .flatMap(CommitCopy::senders)
+                  .isPresent());
+      assertThat(RawClient.get(port, "/v1/feed/commits").body())
+          .asString(StandardCharsets.ISO_8859_1)
+          .doesNotContain("raft", "disk-a");
+      mirror.kill();
+    }
+    client.close();
+    cluster.close();
+    home = dir.resolve("heir");
+    succeeds(
+        "promote",
+        dir.resolve("mirror"),
+        "--set=warm-up=false",
+        "--set=marks-dir=marks",
+        "--base-port=" + port,
+        "--dir",
+        home);
+    cluster = TestCluster.open(home);
+    cluster.local().start();
+    client = cluster.client();
+  }
+
+  private JsonNode attendFromTheRaft(int run, String answers) throws Exception {
+    String word = "/v1/watchers?offer=%s,0&folder=raft:/inbox&origin=disk-a".formatted(run);
+    return client.post(word + answers, Duration.ofMinutes(1)).succeeded().json();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredClusterKnowsOfAWatcherThatIsAway(boolean isPromoted) throws Exception {
     succeeds("camera", "--chips=0-3", "--deadline=0.1", "--dir", home);
-    client.post("/v1/watchers?offer=7,0&folder=raft:/inbox", Duration.ofMinutes(1)).succeeded();
+    attendFromTheRaft(7, "");
     sendElsewhere(1, Optional.empty(), 0, 1, 2, 3).join();
-    succeeds("backup", dir.resolve("backup"), "--dir", home);
-    restoreTheBackup();
+    if (isPromoted) {
+      promoteAMirrorThatKnowsAWatcher();
+    } else {
+      succeeds("backup", dir.resolve("backup"), "--dir", home);
+      restoreTheBackup();
+    }
     succeeds("reopen", "--dir", home);
 
-    var _ = sendElsewhere(2, Optional.empty(), 0, 1, 2);
+    CompletableFuture<Outcome> second = sendElsewhere(2, Optional.empty(), 0, 1, 2);
     Await.until("it has waited", () -> hasWaited(2, 30));
     assertThat(client.exposures(2)).as("saved without it").isEmpty();
+
+    Await.until(
+        "a new run on its folder has no more",
+        () -> {
+          for (JsonNode call : attendFromTheRaft(8, "").path("calls")) {
+            attendFromTheRaft(8, "&answers=" + call.path("number").asLong());
+          }
+          return second.isDone();
+        });
+    assertThat(client.exposures(2)).containsExactly(saved(2, 3, 3));
   }
 
   @Test

@@ -20,6 +20,7 @@ import skytile.exposure.Heading;
 import skytile.exposure.Ids;
 import skytile.exposure.RowBatch;
 import skytile.table.Binding;
+import skytile.table.DeclaredColumn;
 import skytile.table.Defaults;
 import skytile.table.Field;
 import skytile.table.Mapping;
@@ -80,13 +81,15 @@ public final class UploadReader {
   private final AtomicLong rowsRead = new AtomicLong();
   private final AtomicLong extraBytesRead = new AtomicLong();
   private final Mapping mapping;
+  private final Runnable onOwnConverted;
   private final boolean parallel;
 
   /** A guess, so that few batches need to grow. Together they never begin with over the limit. */
   private final long bytesARow;
 
-  private UploadReader(List<Part> parts, Mapping mapping, int maxRows) {
+  private UploadReader(List<Part> parts, Mapping mapping, int maxRows, Runnable onOwnConverted) {
     this.mapping = mapping;
+    this.onOwnConverted = onOwnConverted;
     this.maxRows = maxRows;
     budget = new ReadBudget(ReadBudget.UPLOAD_BYTES * maxRows / Exposure.MAX_DETECTIONS);
     long bytes = parts.stream().mapToLong(part -> part.bytes().remaining()).sum();
@@ -125,10 +128,22 @@ public final class UploadReader {
       Optional<ByteBuffer> coverage,
       Mapping mapping,
       int maxRows) {
+    return read(heading, parts, coverage, mapping, maxRows, () -> {});
+  }
+
+  /** The same, and it says on any thread if it converts one of the survey's own columns. */
+  public static CheckedExposure read(
+      Heading heading,
+      List<Part> parts,
+      Optional<ByteBuffer> coverage,
+      Mapping mapping,
+      int maxRows,
+      Runnable onOwnConverted) {
     // The senders of 4.1 convert a file's units as ours do, but state none.
     boolean isConverted = parts.stream().anyMatch(part -> ExposureWriter.isOwnAvro(part.bytes()));
     UploadReader upload =
-        new UploadReader(parts, isConverted ? mapping.ofSavedValues() : mapping, maxRows);
+        new UploadReader(
+            parts, isConverted ? mapping.ofSavedValues() : mapping, maxRows, onOwnConverted);
     List<Reading> readings =
         upload.stream(parts).map(upload::readPart).toList().stream().flatMap(List::stream).toList();
     List<BadInput> faults = new ArrayList<>();
@@ -190,6 +205,9 @@ public final class UploadReader {
     try {
       Table table = part.format().open(MemorySegment.ofBuffer(part.bytes()), budget);
       Binding binding = Binding.ofRequest(table, mapping);
+      if (binding.declared().stream().anyMatch(DeclaredColumn::isScaled)) {
+        onOwnConverted.run();
+      }
       List<Table.Piece> pieces = table.pieces();
       int expected = (int) (part.bytes().remaining() / bytesARow / Math.max(1, pieces.size()));
       List<Row> cursors = pieces.stream().map(_ -> binding.newRow()).toList();

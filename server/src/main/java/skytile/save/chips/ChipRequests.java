@@ -69,8 +69,18 @@ public final class ChipRequests {
   /** From a new leader to the voters. */
   public record GetSenders() implements Request<KeepSenders> {}
 
+  /** From any node to the leader, for a backup or a mirror. */
+  public record CopySenders() implements Request<KnownSenders> {}
+
   /** As in {@link Senders}. */
-  public record KnownSenders(List<KeptWatcher> watchers, int loneCoverages) {}
+  public record KnownSenders(List<KeptWatcher> watchers, int loneCoverages) {
+    public static final KnownSenders NONE = new KnownSenders(List.of(), 0);
+
+    /** What anybody may have, which names no machine or folder. */
+    public KnownSenders forStrangers() {
+      return new KnownSenders(watchers.stream().map(KeptWatcher::aliased).toList(), loneCoverages);
+    }
+  }
 
   /** One run of a watcher, as {@link Watchers} knows it. */
   public record KeptWatcher(
@@ -79,7 +89,12 @@ public final class ChipRequests {
       String origin,
       List<Integer> parts,
       boolean isStopped,
-      boolean hasTwin) {}
+      boolean hasTwin) {
+    private KeptWatcher aliased() {
+      return new KeptWatcher(
+          watcher, FolderAlias.of(folder), FolderAlias.of(origin), parts, isStopped, hasTwin);
+    }
+  }
 
   /**
    * The deadlines whose time is up.
@@ -102,28 +117,37 @@ public final class ChipRequests {
    * @param partialCoverage whether the coverage may miss most of the detections
    * @param earlier of a request with a receipt: what it gives under earlier units, where that
    *     differs
+   * @param ownFluxes empty if every release would have given the same numbers
    */
   public record ChipBody(
       List<ChipRows> rows,
       GivenCoverage coverage,
       List<Integer> covers,
       boolean partialCoverage,
-      List<EarlierReading> earlier) {
+      List<EarlierReading> earlier,
+      Optional<OwnFluxReading> ownFluxes) {
     public ChipBody(
         List<ChipRows> rows,
         GivenCoverage coverage,
         List<Integer> covers,
         boolean partialCoverage) {
-      this(rows, coverage, covers, partialCoverage, List.of());
+      this(rows, coverage, covers, partialCoverage, List.of(), Optional.empty());
     }
 
     public ChipBody with(List<EarlierReading> readings) {
-      return new ChipBody(rows, coverage, covers, partialCoverage, readings);
+      return new ChipBody(rows, coverage, covers, partialCoverage, readings, ownFluxes);
     }
 
     public long bytes() {
       return rows.stream().mapToLong(ChipRows::bytes).sum();
     }
+  }
+
+  /** What was done to any of the survey's own columns that states a flux unit. */
+  public enum OwnFluxReading {
+    /** By a skytile before release 5.1. */
+    AS_WRITTEN,
+    CONVERTED
   }
 
   /** The same body under units that the survey stated before. */

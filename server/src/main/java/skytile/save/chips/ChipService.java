@@ -24,6 +24,7 @@ import skytile.save.chips.ChipRequests.Attend;
 import skytile.save.chips.ChipRequests.AwaitChips;
 import skytile.save.chips.ChipRequests.ChipHeading;
 import skytile.save.chips.ChipRequests.ChipOutcome;
+import skytile.save.chips.ChipRequests.CopySenders;
 import skytile.save.chips.ChipRequests.HandInChips;
 import skytile.save.chips.ChipRequests.NoteComing;
 import skytile.save.chips.ChipRequests.NoteEarly;
@@ -78,6 +79,7 @@ public final class ChipService {
     this.saves = saves;
     turnaways = new Turnaways(world.loop());
     savedChips = new SavedChips(world, stateMachine, cluster, fromShards);
+    Senders senders = new Senders(world.loop(), stateMachine, new RosterCopy(world, peers, folder));
     gatherings =
         new Gatherings(
             world,
@@ -88,7 +90,14 @@ public final class ChipService {
             leastMemoryMib,
             turnaways,
             savedChips,
-            new Senders(world.loop(), stateMachine, new RosterCopy(world, peers, folder)));
+            senders);
+    peers.handleOnLoop(
+        CopySenders.class,
+        _ ->
+            senders
+                .copy()
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(LedgerStateMachine::notLeading));
     peers.handleOnLoop(
         SkipWatcher.class,
         order ->

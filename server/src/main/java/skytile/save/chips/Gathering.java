@@ -280,9 +280,39 @@ final class Gathering {
     return Duration.ofNanos(nowNanos - since);
   }
 
+  /**
+   * Why it cannot be saved until some chips are replaced. They stay until then, so that no deadline
+   * gives them up. A resend has the content that was saved, whoever sends it.
+   */
+  Optional<String> mixOfUnits() {
+    return Optional.of(piles.sum().inOtherUnits())
+        .filter(it -> !it.isEmpty() && !isResend())
+        .map(
+            it ->
+                ("chips %s come from a skytile before release 5.1, which does not convert the"
+                        + " survey's own flux columns as other senders of this exposure do."
+                        + " Upgrade it")
+                    .formatted(Chips.format(it)));
+  }
+
+  /** Those that have yet to come, or to come again in the units of the rest. */
+  BitSet awaitedAnew(DeclaredCamera camera) {
+    BitSet awaited = awaited(camera);
+    mixOfUnits().ifPresent(_ -> awaited.or(piles.sum().inOtherUnits()));
+    return awaited;
+  }
+
+  /** The {@link #mixOfUnits}, if this request has any of those chips. */
+  Optional<String> mixOfUnitsBy(ChipHeading sent) {
+    return mixOfUnits()
+        .filter(_ -> piles.sum().inOtherUnits().intersects(Chips.setOf(sent.chips())));
+  }
+
   /** What should be saved now, if anything. The same is not given twice. */
   Optional<Batch> due(DeclaredCamera camera, boolean isPastDeadline, long nowNanos) {
-    if (!hasNews || !(isWhole(camera) || (isPastDeadline && mayGoShort(camera)))) {
+    if (!hasNews
+        || mixOfUnits().isPresent()
+        || !(isWhole(camera) || (isPastDeadline && mayGoShort(camera)))) {
       return Optional.empty();
     }
     hasNews = false;

@@ -267,6 +267,10 @@ final class Gatherings {
         }
         one.wantedNanos = loop.nanoTime();
         one.awaitedNanos = one.wantedNanos;
+        Optional<String> mix = one.chips.mixOfUnitsBy(sent).filter(_ -> !one.isSaving);
+        if (mix.isPresent()) {
+          return completedFuture(mix.map(it -> Ending.of(new SendAgain(it))));
+        }
       }
     }
     Optional<Deadline.Call> known = callFor(id);
@@ -302,10 +306,10 @@ final class Gatherings {
     return new WaitingExposure(
         one.id(),
         Optional.empty(),
-        Chips.format(one.chips.awaited(now)),
+        Chips.format(one.chips.awaitedAnew(now)),
         one.chips.awaitsCoverage(now),
         one.chips.sinceNews(loop.nanoTime()).toMillis() / 1e3,
-        one.chips.deadline(now).flatMap(_ -> whatHolds(one, now)));
+        one.chips.mixOfUnits().or(() -> one.chips.deadline(now).flatMap(_ -> whatHolds(one, now))));
   }
 
   private Optional<String> whatHolds(Open one, DeclaredCamera now) {

@@ -25,10 +25,10 @@ import skytile.world.World;
  * A voter's copy of whom the leader waits for, so that the next leader waits for them too. It is
  * kept in a file, and so outlasts a restart. The control thread owns it.
  */
-final class RosterCopy {
+public final class RosterCopy {
   private static final Logger LOG = LoggerFactory.getLogger(RosterCopy.class);
   private static final String FILE = "watchers";
-  private static final KeepSenders NONE = new KeepSenders(0, 0, new KnownSenders(List.of(), 0));
+  private static final KeepSenders NONE = new KeepSenders(0, 0, KnownSenders.NONE);
   private static final Comparator<KeepSenders> BY_AGE =
       Comparator.comparingLong(KeepSenders::term).thenComparingLong(KeepSenders::number);
 
@@ -52,6 +52,13 @@ final class RosterCopy {
           keep(order);
           return completedFuture(true);
         });
+  }
+
+  /** Before a restored or promoted node starts. Any leader's word is newer than this. */
+  public static void begin(Disk disk, KnownSenders inherited) {
+    if (!disk.has(FILE)) {
+      disk.write(FILE, Wire.encode(KeepSenders.class, new KeepSenders(0, 1, inherited)));
+    }
   }
 
   private static KeepSenders read(Disk disk) {

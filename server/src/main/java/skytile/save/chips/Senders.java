@@ -1,6 +1,7 @@
 package skytile.save.chips;
 
 import java.util.List;
+import java.util.Optional;
 import skytile.cluster.FeatureLevel;
 import skytile.cluster.Timeouts;
 import skytile.save.chips.ChipRequests.KnownSenders;
@@ -50,9 +51,22 @@ final class Senders {
     } else if (!areKnown && loop.hasPassed(Timeouts.LATE, askedNanos)) {
       inherit(voters);
     } else if (areKnown && stateMachine.ledger().has(FeatureLevel.CORRECTIONS)) {
-      watchers.review(stateMachine.ledger().register().last());
-      roster.share(term, new KnownSenders(watchers.kept(), loneCoverages), voters);
+      // What is sent again after a fork does not show that the survey does without anybody.
+      if (!stateMachine.ledger().timelines().awaitsReopen()) {
+        watchers.review(stateMachine.ledger().register().last());
+      }
+      roster.share(term, current(), voters);
     }
+  }
+
+  /** Empty unless this node leads, and has learnt of the last leader's. */
+  Optional<KnownSenders> copy() {
+    review();
+    return Optional.of(current()).filter(_ -> stateMachine.leads() && areKnown);
+  }
+
+  private KnownSenders current() {
+    return new KnownSenders(watchers.kept(), loneCoverages);
   }
 
   private void inherit(List<Integer> voters) {

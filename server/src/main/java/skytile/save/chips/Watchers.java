@@ -121,6 +121,10 @@ final class Watchers {
 
   /** One that has taken over the folder of a silent one speaks for that from now on. */
   void hear(Attend word) {
+    for (Known one : known.values()) {
+      one.folder = FolderAlias.resolve(one.folder, word.folder());
+      one.origin = FolderAlias.resolve(one.origin, word.origin());
+    }
     Known own = of(word.latest().watcher());
     own.folder = word.folder();
     own.spokeNanos = loop.nanoTime();
@@ -196,6 +200,7 @@ final class Watchers {
 
   /** The operator's word. What it has offered stays, and it counts again if it speaks. */
   void skip(String folder) {
+    known.values().forEach(it -> it.folder = FolderAlias.resolve(it.folder, folder));
     List<Known> named = known.values().stream().filter(it -> it.folder.equals(folder)).toList();
     BadInput.require(
         !named.isEmpty(),

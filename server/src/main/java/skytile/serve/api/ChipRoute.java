@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import skytile.cluster.Timeouts;
 import skytile.exposure.CheckedExposure;
 import skytile.exposure.ChipRows;
@@ -29,6 +30,7 @@ import skytile.save.chips.ChipRequests.ChipHeading;
 import skytile.save.chips.ChipRequests.ChipOutcome;
 import skytile.save.chips.ChipRequests.Faulty;
 import skytile.save.chips.ChipRequests.HandInChips;
+import skytile.save.chips.ChipRequests.OwnFluxReading;
 import skytile.save.chips.ChipRequests.Pending;
 import skytile.save.chips.ChipRequests.SendAgain;
 import skytile.save.chips.ChipRequests.Settled;
@@ -266,7 +268,9 @@ final class ChipRoute {
     }
 
     private ChipReadings.Reading read(UploadTables tables, Mapping mapping) {
-      CheckedExposure checked = tables.read(parameters.heading(), mapping, context);
+      AtomicBoolean converts = new AtomicBoolean();
+      CheckedExposure checked =
+          tables.read(parameters.heading(), mapping, context, () -> converts.set(true));
       Exposure rows = parameters.skipBadRows() ? checked.exposure() : checked.whole();
       requireListed(tables, checked);
       List<ChipRows> chips =
@@ -276,9 +280,26 @@ final class ChipRoute {
               chips,
               checked.givenCoverage(),
               covers(tables, checked),
-              parameters.partialCoverage()),
+              parameters.partialCoverage(),
+              List.of(),
+              ownFluxesOf(tables, converts.get())),
           new ChipReadings.Summary(
               digestOf(chips, checked), UploadAnswers.Counts.of(rows, checked)));
+    }
+
+    /** A skytile's table no longer shows the units of its files, so any real may be a flux. */
+    private Optional<OwnFluxReading> ownFluxesOf(UploadTables tables, boolean converts) {
+      if (!tables.areOfASkytile()) {
+        return Optional.of(OwnFluxReading.CONVERTED).filter(_ -> converts);
+      }
+      boolean hasReals =
+          columns.stream()
+              .anyMatch(it -> it.type() == Column.Type.FLOAT || it.type() == Column.Type.DOUBLE);
+      return Optional.of(
+              EarlierSender.keepsOwnFluxes(call)
+                  ? OwnFluxReading.AS_WRITTEN
+                  : OwnFluxReading.CONVERTED)
+          .filter(_ -> hasReals);
     }
 
     /** No outline is saved for a chip that the camera of its time lacked. */

@@ -108,7 +108,7 @@ final class IngestRoute {
                     () -> it.read(heading, List.of(), context.heardDeclarations(), context)));
         throw mistakes.getFirst();
       }
-      EarlierSender.refuse(call, tables.orElseThrow().detections());
+      EarlierSender.refuse(call, tables.orElseThrow());
       return saveOrRepeat(parameters.orElseThrow(), tables.orElseThrow(), body);
     }
   }

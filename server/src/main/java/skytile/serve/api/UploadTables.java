@@ -21,6 +21,7 @@ import skytile.serve.http.Call;
 import skytile.serve.http.HttpError;
 import skytile.serve.http.Part;
 import skytile.table.Mapping;
+import skytile.table.input.ExposureWriter;
 import skytile.table.input.UploadFormat;
 import skytile.table.input.UploadReader;
 import skytile.world.BadInput;
@@ -165,6 +166,16 @@ record UploadTables(List<UploadReader.Part> detections, Optional<ByteBuffer> cov
   }
 
   CheckedExposure read(Heading heading, Mapping mapping, UploadContext context) {
+    return read(heading, mapping, context, () -> {});
+  }
+
+  /** Whether a skytile has made them from files, and so has converted those. */
+  boolean areOfASkytile() {
+    return detections.stream().anyMatch(it -> ExposureWriter.isOwnAvro(it.bytes()));
+  }
+
+  CheckedExposure read(
+      Heading heading, Mapping mapping, UploadContext context, Runnable onOwnConverted) {
     int memoryMib = context.leastMemoryMib();
     int most = MemoryShare.maxDetections(memoryMib);
     try {
@@ -174,7 +185,8 @@ record UploadTables(List<UploadReader.Part> detections, Optional<ByteBuffer> cov
           !mapping.declared().isEmpty(),
           maxRows -> {
             context.bodies().awaitWithinBudget();
-            return UploadReader.read(heading, detections, coverage, mapping, maxRows);
+            return UploadReader.read(
+                heading, detections, coverage, mapping, maxRows, onOwnConverted);
           });
     } catch (BadInput.TooLarge past) {
       throw MemoryShare.explain(past, memoryMib);

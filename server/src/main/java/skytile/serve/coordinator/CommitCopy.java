@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import skytile.save.chips.ChipRequests.KnownSenders;
 import skytile.save.consumers.CoordinatorState.Entry;
 import skytile.save.consumers.GroupDoubt;
 import skytile.serve.backup.BackupContents;
@@ -24,13 +25,19 @@ import skytile.world.Disk;
  * join again. An old copy only makes consumers repeat alerts.
  *
  * @param timeline the survey's, when the copy was made
+ * @param senders whom its deadlines then waited for, if anybody. They go the same way as the
+ *     commits, since no exposure carries either, and a fork needs both
  */
-public record CommitCopy(long timeline, List<GroupCommits> groups, List<SealedCommits> sealed) {
+public record CommitCopy(
+    long timeline,
+    List<GroupCommits> groups,
+    List<SealedCommits> sealed,
+    Optional<KnownSenders> senders) {
   /** In a mirror's folder, and beside the contents of restored shards. A backup has a folder. */
   public static final String FILE = BackupContents.COMMITS_FILE;
 
   /** Stands in for a copy that was never made, as in a backup of release 5.0. */
-  public static final CommitCopy NONE = new CommitCopy(0, List.of(), List.of());
+  public static final CommitCopy NONE = new CommitCopy(0, List.of(), List.of(), Optional.empty());
 
   /** Those of the group with this stored id. */
   public record GroupCommits(String id, List<Commit> commits) {
@@ -54,7 +61,12 @@ public record CommitCopy(long timeline, List<GroupCommits> groups, List<SealedCo
   /** From the entries of a store. */
   static CommitCopy of(long timeline, List<Entry> entries) {
     var sealed = entries.stream().filter(GroupEntries::isSealed).map(GroupEntries::sealedOf);
-    return new CommitCopy(timeline, List.of(), sealed.toList()).plus(entries);
+    return new CommitCopy(timeline, List.of(), sealed.toList(), Optional.empty()).plus(entries);
+  }
+
+  CommitCopy with(KnownSenders known) {
+    return new CommitCopy(
+        timeline, groups, sealed, Optional.of(known).filter(it -> !it.equals(KnownSenders.NONE)));
   }
 
   /** Empty if the folder has none. */
@@ -97,7 +109,7 @@ public record CommitCopy(long timeline, List<GroupCommits> groups, List<SealedCo
               .ifPresent(it -> commits.addAll(it.open(id).commits()));
           all.add(new GroupCommits(id, lowestOf(commits)));
         });
-    return new CommitCopy(timeline, all, List.copyOf(unopened.values()));
+    return new CommitCopy(timeline, all, List.copyOf(unopened.values()), senders);
   }
 
   private static List<Commit> lowestOf(List<Commit> commits) {
@@ -116,7 +128,8 @@ public record CommitCopy(long timeline, List<GroupCommits> groups, List<SealedCo
         groups.stream().filter(GroupCommits::isOpenToAll).toList(),
         Stream.concat(sealed.stream(), closed)
             .sorted(Comparator.comparing(SealedCommits::tag))
-            .toList());
+            .toList(),
+        senders.map(KnownSenders::forStrangers));
   }
 
   /** What the store of a cluster begins with that is restored or promoted. */

@@ -9,6 +9,8 @@ import skytile.cluster.FeatureLevel;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.save.access.ClusterLedger;
+import skytile.save.chips.ChipRequests.CopySenders;
+import skytile.save.chips.ChipRequests.KnownSenders;
 import skytile.save.consumers.CoordinatorState.Entry;
 import skytile.save.ledger.Ledger;
 import skytile.save.ledger.LedgerStateMachine;
@@ -38,7 +40,8 @@ public final class LoggedCommits implements Supplier<Optional<CommitCopy>> {
       return Optional.empty();
     }
     StoredCommits stored = Call.await(ledger.askLeader(new GetCommits()));
-    return Optional.of(CommitCopy.of(stored.timeline(), stored.entries()));
+    KnownSenders senders = Call.await(ledger.askLeader(new CopySenders()));
+    return Optional.of(CommitCopy.of(stored.timeline(), stored.entries()).with(senders));
   }
 
   private static StoredCommits read(Ledger ledger) {
