@@ -11,6 +11,6 @@ To leave out all time with a full window would be wrong: a far Java consumer's s
 
 In the find's script, Java now has 500 alerts by its fifth poll, and kafka-python by its seventh.
 
-**Cost.** A proxy that buffers hides its slow link from the socket, and so does a system other than Linux. There answers double until one outlasts the client's timeout, and the next connection starts small again. By calculation, the consumer then gets half to two thirds of its link. A busy connection reads its socket's state twice a second, and twice for each fetch.
+**Cost.** A proxy that buffers hides its slow link from the socket, and so does a system other than Linux. There answers double until one outlasts the client's timeout, and the next connection starts small again. By calculation, the consumer then gets at worst half of its link. Through a plain proxy of 500 kbit/s, Java had 19,426 records after 80 s, and on a shaped link of that speed 17,601, as before. A busy connection reads its socket's state twice a second, and twice for each fetch.
 
 **Tests.** `LinkClockTest` has a reader that pauses and one that trickles, on real sockets. `FetchWindowTest.aProgramThatWorksLongBetweenPollsStillGetsLargeAnswers` now has answers that take several polls.

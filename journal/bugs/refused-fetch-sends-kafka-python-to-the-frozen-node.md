@@ -10,7 +10,7 @@
 
 A heartbeat names its member. A fetch is matched by its address, its client id and its partitions. Where several members match, it is failed if any of them needs that: such a member would wait for certain, and the others only may.
 
-In the find's script, the 16 members with no partition there now wait 1 s, and the other 16 wait 2 to 3 s.
+In the find's script, the 16 members with no partition there now wait 1 s, and the other 16 wait 2 to 3 s. With the coordinator frozen, that was 1 s, and up to 14 s.
 
 **Cost.** One message to each node for each assignment, and again every 30 s. A node keeps at most 16,384 members and partitions.
 

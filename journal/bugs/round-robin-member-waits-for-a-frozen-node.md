@@ -21,6 +21,6 @@ Nor was the next to try: a node names another as the preferred read replica of o
 
 On real nodes, 15 of the find's 16 groups then waited at most 2 s. In the other, `cooperative-sticky` had given a member partitions 1 and 3, and it waited 61 s.
 
-Under `roundrobin` on three nodes, these groups still have such a member, among those of up to 8 members or that divide up to 64 partitions: 4 members with 10 partitions, 6 with 14 or 16, 7 with 16, 5 with 18, and 8 with 17 or 18.
+Under `roundrobin` on three nodes, these groups still have such a member, among those of up to 8 members or that divide up to 200 partitions: 4 members with 10 partitions, 6 with 14 or 16, 7 with 16, 5 with 18, and 8 with 17 or 18.
 
 **Tests.** `SpreadTest`. Expected to fail: its `aMemberSpansNodesWithWhateverAStickyAssignorLeavesIt`.

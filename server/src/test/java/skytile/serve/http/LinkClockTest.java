@@ -22,6 +22,8 @@ import skytile.world.Await;
 /** Each reader has a small buffer, and is sent much more than that. */
 class LinkClockTest {
   private static final long SECOND = Duration.ofSeconds(1).toNanos();
+  private static final int SENT_BYTES = 16 << 20;
+  private static final int STEP_BYTES = 32 << 10;
 
   private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, Sockets.handlers());
   private final Socket reader = new Socket();
@@ -43,9 +45,10 @@ class LinkClockTest {
                 })
             .bind(InetAddress.getLoopbackAddress(), 0);
     reader.setReceiveBufferSize(16 << 10);
+    reader.setSoTimeout(120_000);
     reader.connect(listener.syncUninterruptibly().channel().localAddress());
     clock = new LinkClock(accepted.join());
-    var _ = accepted.join().writeAndFlush(Unpooled.wrappedBuffer(new byte[32 << 20]));
+    var _ = accepted.join().writeAndFlush(Unpooled.wrappedBuffer(new byte[SENT_BYTES]));
     clock.watch();
   }
 
@@ -64,10 +67,11 @@ class LinkClockTest {
 
   @Test
   void itRunsWhileBytesTrickleThroughAFullWindow() throws IOException {
-    while (clock.getAsLong() < 2 * SECOND) {
-      reader.getInputStream().skipNBytes(32 << 10);
+    for (int left = SENT_BYTES; left > 0 && clock.getAsLong() < 2 * SECOND; left -= STEP_BYTES) {
+      reader.getInputStream().skipNBytes(STEP_BYTES);
       LockSupport.parkNanos(SECOND / 20);
     }
+    assertThat(clock.getAsLong()).isGreaterThanOrEqualTo(2 * SECOND);
     assertThat(Sockets.fullWindowNanos(accepted.join())).isGreaterThan(SECOND);
   }
 }
