@@ -126,6 +126,7 @@ class RecoveryTest extends TimedDelivery {
     "far back, 0",
     "reconnecting, 0",
     "a crowd, 0",
+    "rendering, 0",
     "frozen, 1000000000",
     "far back, 1000000000",
     "reconnecting, 1000000000"
@@ -133,9 +134,11 @@ class RecoveryTest extends TimedDelivery {
   void strangersDoNotHoldUpManyFiltersInABacklog(String how, long freeDiskBytes) {
     begin(1, 0.05, freeDiskBytes);
     Reader stranger = new Reader(1, node);
+    stranger.renderNanos = how.equals("rendering") ? 200 * Timeline.MILLI : 0;
     play(1);
     switch (how) {
       case "slow" -> stranger.pauseNanos = 10 * Timeline.MILLI;
+      case "rendering" -> stranger.sendNanos = 1;
       case "a crowd" ->
           IntStream.range(0, 35).forEach(_ -> new Reader(1, node).sendNanos = 10 * Timeline.MILLI);
       case "reconnecting" -> reconnectForEver(stranger);

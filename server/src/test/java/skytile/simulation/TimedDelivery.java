@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import skytile.exposure.Band;
@@ -88,6 +89,9 @@ abstract class TimedDelivery {
 
     long sendNanos;
 
+    /** How long each of its steps waits for a thread that renders. */
+    long renderNanos;
+
     int longAlerts;
 
     Reader(int modulus, Site.Machine at) {
@@ -116,11 +120,17 @@ abstract class TimedDelivery {
                   to.services.streams().open(selection, client),
                   opened -> {
                     stream = opened;
-                    opened.deliverTo(
-                        this,
-                        sharesSenders ? opened.newExecutor(() -> false, this::failed) : to.life);
+                    opened.deliverTo(this, executorOf(opened));
                   },
                   _ -> site.timeline.after(Timeline.SECOND, () -> connect(to))));
+    }
+
+    private Executor executorOf(OpenStream opened) {
+      if (renderNanos > 0) {
+        Executor costly = opened.newExecutor(() -> true, this::failed);
+        return task -> site.timeline.after(renderNanos, () -> costly.execute(task));
+      }
+      return sharesSenders ? opened.newExecutor(() -> false, this::failed) : machine.life;
     }
 
     void freeze() {

@@ -53,6 +53,7 @@ public final class OpenStream {
   private volatile long completeThrough;
   private volatile @Nullable Cursor cursor;
 
+  private volatile boolean hasDearSteps;
   private final Origin shareWhileAwaited;
   private volatile boolean mayBeAwaited;
 
@@ -76,6 +77,7 @@ public final class OpenStream {
 
     this.streams = streams;
     this.selection = selection;
+    hasDearSteps = selection.filter().isPresent();
     this.patch = patch;
     this.start = start;
     openedNanos = nanoTime();
@@ -127,6 +129,9 @@ public final class OpenStream {
    * @param isCostly says when its tasks may take long, and so give way to others'
    */
   public Executor newExecutor(BooleanSupplier isCostly, Consumer<Throwable> onFailure) {
+    if (isCostly.getAsBoolean()) {
+      hasDearSteps = true;
+    }
     return new SerialExecutor(
         task ->
             streams
@@ -139,6 +144,11 @@ public final class OpenStream {
   /** Never so for a stream of one exposure, which only looks for the place where another starts. */
   private boolean isPastItsFirstExposure() {
     return completeThrough >= start.from() && start.until() > start.from();
+  }
+
+  /** Whether its steps run a filter or render histories, as its reader has chosen. */
+  boolean hasDearSteps() {
+    return hasDearSteps;
   }
 
   private int weight() {

@@ -80,13 +80,15 @@ final class Progress implements Rear.Member {
     return hasOrders ? needed : ObjectUtils.max(needed, finder.sleptThrough());
   }
 
-  /** A filter's steps are its own affair, since it or its client's others may be dear to run. */
+  /**
+   * Dear steps are its own affair, since they wait behind its client's others, or for spare cores.
+   */
   @Override
   public long owedNanos(long nowNanos) {
     long ownNanos =
         subscriber.readerNanos().orElseGet(withoutRoom::nanos)
             + paging.nanos()
-            + (stream.selection().filter().isPresent() ? stepping.nanos() : 0);
+            + (stream.hasDearSteps() ? stepping.nanos() : 0);
     long owedNanos = promptness.owedNanos(nowNanos, ownNanos);
     boolean counts = !isOver && stream.isLive();
     if (!counts || owedNanos >= Promptness.GRACE_NANOS) {
