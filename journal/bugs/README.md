@@ -6,8 +6,6 @@ Each file says how a bug was found, its cause, its fix and its test. [Some cause
 
 These are [the known issues](../../README.md#known-issues).
 
-- [old-watcher-mixes-an-own-flux-within-an-exposure](old-watcher-mixes-an-own-flux-within-an-exposure.md)
-- [restore-forgets-a-watcher-that-is-away](restore-forgets-a-watcher-that-is-away.md)
 - [second-coverage-is-not-awaited](second-coverage-is-not-awaited.md)
 - [plain-contradictions-still-pass](plain-contradictions-still-pass.md)
 - [javascript-client-commits-past-the-end](javascript-client-commits-past-the-end.md)
@@ -561,6 +559,7 @@ Each file says why no fix can go further.
 
 ### Requests, streams and look-ups
 
+- [json-parts-hold-everybody](json-parts-hold-everybody.md)
 - [corrected-date-comes-back-to-hide-outbursts](corrected-date-comes-back-to-hide-outbursts.md)
 - [few-filters-at-the-rear-never-catch-up](few-filters-at-the-rear-never-catch-up.md)
 - [late-exposure-hides-tonights-outbursts](late-exposure-hides-tonights-outbursts.md)

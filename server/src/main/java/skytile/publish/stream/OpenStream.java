@@ -53,7 +53,7 @@ public final class OpenStream {
   private volatile long completeThrough;
   private volatile @Nullable Cursor cursor;
 
-  private volatile boolean hasDearSteps;
+  private volatile boolean needsSpareCores;
   private final Origin shareWhileAwaited;
   private volatile boolean mayBeAwaited;
 
@@ -77,7 +77,6 @@ public final class OpenStream {
 
     this.streams = streams;
     this.selection = selection;
-    hasDearSteps = selection.filter().isPresent();
     this.patch = patch;
     this.start = start;
     openedNanos = nanoTime();
@@ -130,7 +129,7 @@ public final class OpenStream {
    */
   public Executor newExecutor(BooleanSupplier isCostly, Consumer<Throwable> onFailure) {
     if (isCostly.getAsBoolean()) {
-      hasDearSteps = true;
+      needsSpareCores = true;
     }
     return new SerialExecutor(
         task ->
@@ -146,9 +145,9 @@ public final class OpenStream {
     return completeThrough >= start.from() && start.until() > start.from();
   }
 
-  /** Whether its steps run a filter or render histories, as its reader has chosen. */
-  boolean hasDearSteps() {
-    return hasDearSteps;
+  /** Whether its steps give way to others' from the start, as those that render histories do. */
+  boolean needsSpareCores() {
+    return needsSpareCores;
   }
 
   private int weight() {

@@ -80,17 +80,16 @@ final class Progress implements Rear.Member {
     return hasOrders ? needed : ObjectUtils.max(needed, finder.sleptThrough());
   }
 
-  /**
-   * Dear steps are its own affair, since they wait behind its client's others, or for spare cores.
-   */
+  /** A filter's steps are its own affair, since it or its client's others may be dear to run. */
   @Override
   public long owedNanos(long nowNanos) {
     long ownNanos =
         subscriber.readerNanos().orElseGet(withoutRoom::nanos)
             + paging.nanos()
-            + (stream.hasDearSteps() ? stepping.nanos() : 0);
+            + (stream.selection().filter().isPresent() ? stepping.nanos() : 0);
     long owedNanos = promptness.owedNanos(nowNanos, ownNanos);
-    boolean counts = !isOver && stream.isLive();
+    // Rendering costs more than building, and its chunks wait for spare cores.
+    boolean counts = !isOver && stream.isLive() && !stream.needsSpareCores();
     if (!counts || owedNanos >= Promptness.GRACE_NANOS) {
       wasNear = isNear();
     }
