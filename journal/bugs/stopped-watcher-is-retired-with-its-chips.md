@@ -8,4 +8,4 @@
 
 **Cost.** The voters write their list again whenever a watcher's chips differ from one exposure to the next.
 
-**Test.** `DeadlineSimulationTest.itsChipsOutlastALeaderAndHoldEachExposureThatDoesNotSayThatTheyAreMissing`, and `itsChipsAlsoOutlastAnOfferOfCoverageAlone`.
+**Test.** `DeadlineSimulationTest.itsChipsOutlastALeaderAndHoldEachExposureThatDoesNotSayThatTheyAreMissing`, `itsChipsHoldAnExposureThatSaysOfOnlySomeThatTheyAreMissing` and `itsChipsAlsoOutlastAnOfferOfCoverageAlone`.

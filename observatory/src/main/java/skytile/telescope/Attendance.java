@@ -62,6 +62,7 @@ final class Attendance implements AutoCloseable {
   private volatile Optional<Client> client = Optional.empty();
   private volatile Word word = new Word(0, Optional.empty());
   private volatile String origin = "";
+  private volatile boolean hadChips;
   private volatile Optional<Long> coming = Optional.empty();
   private volatile Optional<Heard> heard = Optional.empty();
 
@@ -93,6 +94,7 @@ final class Attendance implements AutoCloseable {
    * @param units under which its files were read
    */
   Upload offer(Upload chips, UnitsHistory units, Client to) throws InterruptedException {
+    noteChips();
     if (replyTo(to).isEmpty()) {
       tell(to);
     }
@@ -104,6 +106,11 @@ final class Attendance implements AutoCloseable {
     }
     say(new Word(word.offer + 1, Optional.of(chips.exposureId())));
     return chips.with("offer", run + "," + word.offer).with("readUnder", units.mark());
+  }
+
+  /** The leader may be too new to know that, and would not wait for a stopped watcher. */
+  void noteChips() {
+    hadChips = true;
   }
 
   /** Whether this is still the watcher's offer. A cluster of release 5.0 knows of none. */
@@ -206,7 +213,8 @@ final class Attendance implements AutoCloseable {
   void signOff() throws InterruptedException {
     close();
     if (client.isPresent()) {
-      Reply _ = client.get().post(targetFor(word.offer + 1) + "&stopped=true", PATIENCE);
+      String last = "&stopped=true&hadChips=" + (hadChips || origin.isEmpty());
+      Reply _ = client.get().post(targetFor(word.offer + 1) + last, PATIENCE);
     }
   }
 

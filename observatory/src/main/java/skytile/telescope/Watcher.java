@@ -47,6 +47,7 @@ public final class Watcher implements AutoCloseable {
   private final WatchedExposures exposures;
   private final LoneCoverage coverage;
   private final UsualCoverages usual;
+  private boolean hasSeenManifests;
   private final Map<Long, Failure> failures = new HashMap<>();
 
   /** The ids with a manifest that the log lacks. */
@@ -145,19 +146,23 @@ public final class Watcher implements AutoCloseable {
       lookedFor = calls;
       reviewedNanos = nanoTime.getAsLong() - RETRY.toNanos();
     }
+    noteEarlierChips();
     if (attendance.noteOrigin(index.origin())) {
       calls = List.of();
       lookedFor = calls;
     }
     report.isWaiting(index.byId.higherKey(lastSaved) != null);
     Optional<Long> answered = exposures.answered();
+    Optional<Long> offered = answered.or(coverage::waiting);
     if (answered.isPresent()) {
       takeAnswer(answered.get());
     }
     if (receipts.isPresent() && coverage.takeAnswer(receipts())) {
       askTheCluster();
     }
+    noteCoverages(offered);
     exposures.keepOnly(index.byId.keySet(), lastSaved);
+    usual.forgetBefore(lastSaved);
     if (receipts.isEmpty() || nanoTime.getAsLong() - askedNanos >= RETRY.toNanos()) {
       askTheCluster();
     }
@@ -179,6 +184,10 @@ public final class Watcher implements AutoCloseable {
     }
     while (sendNext()) {
       report.saved();
+      // Without manifests of chips, it would read all the detections again.
+      if (listsChips(lastSaved)) {
+        noteCoverages(Optional.of(lastSaved));
+      }
     }
     attendance.gathering().forEach(exposures::sideWith);
     offerLoneCoverage();
@@ -194,6 +203,28 @@ public final class Watcher implements AutoCloseable {
       uncompared.put(oldest.getKey(), oldest.getValue());
     } else if (oldest != null) {
       unlogged.add(oldest.getKey());
+    }
+  }
+
+  /** Those of an earlier run, which has offered them to another cluster or release. */
+  private void noteEarlierChips() throws IOException {
+    if (!hasSeenManifests && !index.byId.isEmpty()) {
+      if (listsChips(index.byId.lastKey())) {
+        attendance.noteChips();
+      }
+      hasSeenManifests = true;
+    }
+  }
+
+  private boolean listsChips(long id) throws IOException {
+    return read(id).stream().anyMatch(it -> !it.chips().isEmpty());
+  }
+
+  /** As soon as an exposure is sent, since its files may then be deleted. */
+  private void noteCoverages(Optional<Long> offered) throws IOException, InterruptedException {
+    if (offered.isPresent()) {
+      List<ExposureManifest> manifests = read(offered.get());
+      usual.note(offered.get(), manifests, lookAt(manifests), connection.get());
     }
   }
 
@@ -241,7 +272,7 @@ public final class Watcher implements AutoCloseable {
       List<ExposureManifest> manifests = read(id);
       if (manifests.size() == manifestsOf(id).size()
           && (manifests.isEmpty() || hasNoMore(id, manifests))
-          && !expectsACoverage(id, manifests)) {
+          && !expectsACoverage(id)) {
         answers.add(call);
       }
     }
@@ -253,13 +284,15 @@ public final class Watcher implements AutoCloseable {
    * Without a deadline no writer is given up, and the roll is called only for chips that no
    * coverage has named. They are left out on purpose, unless the folder shows that more is to come.
    */
-  private boolean expectsACoverage(long id, List<ExposureManifest> manifests)
-      throws IOException, InterruptedException {
+  private boolean expectsACoverage(long id) throws IOException, InterruptedException {
     if (SurveyCamera.hasDeadline(connection.get())) {
       return false;
     }
-    boolean isForetold =
-        index.byId.isEmpty() || usual.isOneLacking(read(lastSaved), manifests, lookAt(manifests));
+    if (!usual.knows(lastSaved)) {
+      noteCoverages(Optional.of(lastSaved));
+    }
+    noteCoverages(Optional.of(id));
+    boolean isForetold = index.byId.isEmpty() || usual.isOneLacking(lastSaved, id);
     if (!isForetold) {
       return false;
     }

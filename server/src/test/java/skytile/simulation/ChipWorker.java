@@ -89,7 +89,8 @@ final class ChipWorker {
     offer(offer, List.of());
   }
 
-  private void offer(ChipOffer offer, List<Integer> chips) {
+  /** The same for a request that names these chips. */
+  void offer(ChipOffer offer, List<Integer> chips) {
     sent =
         new ChipHeading(
             sent.heading(),

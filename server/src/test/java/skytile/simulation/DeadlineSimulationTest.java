@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Band;
 import skytile.exposure.Chips;
 import skytile.exposure.DeclaredCamera;
@@ -357,6 +358,42 @@ class DeadlineSimulationTest {
     coverage.leave();
     tell(new Attend(new ChipOffer(7, 3), Optional.empty(), FOLDER, List.of(), 0, true, origin));
     ChipWorker others = sending(2);
+    rest(60_000);
+    assertThat(others.answer).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsOwnOfferThatCrossesItsLastWordDoesNotRetireIt(boolean comesFirst) {
+    start(1, 2, 1);
+    attend(List.of());
+    ChipOffer latest = new ChipOffer(7, 1);
+    ChipWorker own = new ChipWorker(site, client, 1, 1, Band.R, List.of());
+    Attend last = new Attend(latest, Optional.empty(), FOLDER, List.of(), 0, true, origin);
+    if (!comesFirst) {
+      tell(last);
+    }
+    own.offer(latest);
+    rest(1000);
+    own.leave();
+    if (comesFirst) {
+      tell(last);
+    }
+    ChipWorker others = sending(1);
+    rest(60_000);
+    assertThat(others.answer).isEmpty();
+  }
+
+  @Test
+  void itsChipsHoldAnExposureThatSaysOfOnlySomeThatTheyAreMissing() {
+    start(1, 2, 1);
+    attend(List.of());
+    ChipWorker own = new ChipWorker(site, client, 1, 1, Band.R, List.of());
+    own.offer(new ChipOffer(7, 1), List.of(1, 2));
+    answerUntil(new ChipOffer(7, 1), own::isSaved);
+    tell(new Attend(new ChipOffer(7, 2), Optional.empty(), FOLDER, List.of(), 0, true, origin));
+    ChipWorker others = new ChipWorker(site, client, 2, 0, Band.R, List.of(1));
+    others.send();
     rest(60_000);
     assertThat(others.answer).isEmpty();
   }

@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -565,6 +566,25 @@ class ChipManifestsEndToEndTest {
             Outcome.Saved.class, saved -> assertThat(saved.receipt()).isEqualTo(receipt));
   }
 
+  @Test
+  @KnownBug(value = "only-the-coverage-has-the-receipt", fails = "the chips that are sent again")
+  void theyAlsoJoinAWatchersCoverageThatHasIt() throws Exception {
+    succeeds("camera", "--chips=0-3", "--coverage", "--dir", home);
+    succeeds("backup", dir.resolve("backup"), "--dir", home);
+    sealCoverage(1, "e1-coverage", 0, 1, 2, 3);
+    var _ = sendElsewhere(1, Optional.empty(), 0, 1, 2, 3);
+    watchUntilItSays("saved the coverage of exposure 1");
+    restoreTheBackup();
+    said.getBuffer().setLength(0);
+    restartWatcher();
+    watchUntil(
+        "it has looked",
+        () -> said.toString().contains("lists no table of detections") || hasWaited(1, 0));
+    CompletableFuture<Outcome> again = sendElsewhere(1, Optional.empty(), 0, 1, 2, 3);
+    watchUntil("they are answered", again::isDone);
+    assertThat(again.join()).as("the chips that are sent again").isInstanceOf(Outcome.Saved.class);
+  }
+
   private void promoteAMirrorThatKnowsAWatcher() throws Exception {
     int port = cluster.local().urls().getFirst().getPort();
     try (TestMirror mirror = new TestMirror(dir.resolve("mirror"))) {
@@ -782,6 +802,58 @@ class ChipManifestsEndToEndTest {
     assertThat(sendCoverageElsewhere(1, 3).join())
         .as("the late coverage")
         .isInstanceOf(Outcome.Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCoverageThatWasSentAndDeletedStillForetellsTheNext(boolean isRestarted) throws Exception {
+    succeeds("camera", "--chips=0-3", "--coverage", "--dir", home);
+    sealCoverage(1, "e1-north", 0, 1);
+    sealCoverage(1, "e1-south", 2, 3);
+    finish(1, 0, 1, 2, 3);
+    watchUntilItSays("saved 1 exposure");
+    try (Stream<Path> files = Files.list(inbox)) {
+      String sent = isRestarted ? "e1-.*th.csv" : "e1-.*";
+      for (Path file : files.filter(it -> it.getFileName().toString().matches(sent)).toList()) {
+        Files.delete(file);
+      }
+    }
+    if (isRestarted) {
+      restartWatcher();
+    }
+    sealCoverage(2, "e2-north", 0, 1);
+    var _ = sendElsewhere(2, Optional.empty(), 0, 1, 2, 3);
+    watchUntil(
+        "it has chosen",
+        () ->
+            said.toString().contains("waiting for a coverage") || client.status().lastSaved() == 2);
+    assertThat(client.exposures(2)).isEmpty();
+  }
+
+  @Test
+  void aCoverageWithNoRowsEndsTheWaitThoughAnotherComesAfterIt() throws Exception {
+    succeeds("camera", "--chips=0-3", "--coverage", "--dir", home);
+    var _ = sendCoverageElsewhere(1, 0, 1, 2);
+    var _ = sendCoverageElsewhere(1, 3);
+    sendElsewhere(1, Optional.empty(), 0, 1, 2, 3).join();
+    var _ = sendElsewhere(2, Optional.empty(), 0);
+    var _ = sendCoverageElsewhere(2);
+    Await.until("it has waited", () -> hasWaited(2, 1));
+    var _ = sendCoverageElsewhere(2, 0, 1, 2);
+    var _ = sendElsewhere(2, Optional.empty(), 1, 2, 3);
+    Await.until("it is saved", () -> client.status().lastSaved() == 2);
+  }
+
+  @Test
+  void aStoppedWatcherWhoseChipsTheClusterNeverSawHoldsTheDeadline() throws Exception {
+    succeeds("camera", "--chips=0-3", "--deadline=0.1", "--dir", home);
+    sendElsewhere(1, Optional.empty(), 0, 1, 2, 3).join();
+    finish(1, 3);
+    watcher.poll();
+    watcher.signOff();
+    var _ = sendElsewhere(2, Optional.empty(), 0, 1, 2);
+    Await.until("it has waited", () -> hasWaited(2, 20));
+    assertThat(client.exposures(2)).isEmpty();
   }
 
   @Test

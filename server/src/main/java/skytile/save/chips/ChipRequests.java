@@ -48,6 +48,8 @@ public final class ChipRequests {
    * @param isStopped whether this is its last word, since it was told to end
    * @param origin tells its folder from what lies at that path while a share is away. It is empty
    *     until the watcher has looked
+   * @param hadChips with its last word: that it may have had some, if only before this leader's
+   *     time
    */
   public record Attend(
       ChipOffer latest,
@@ -56,8 +58,20 @@ public final class ChipRequests {
       List<Long> answers,
       long withheld,
       boolean isStopped,
-      String origin)
-      implements Request<RollCalls> {}
+      String origin,
+      boolean hadChips)
+      implements Request<RollCalls> {
+    public Attend(
+        ChipOffer latest,
+        Optional<Long> exposureId,
+        String folder,
+        List<Long> answers,
+        long withheld,
+        boolean isStopped,
+        String origin) {
+      this(latest, exposureId, folder, answers, withheld, isStopped, origin, false);
+    }
+  }
 
   /** An operator's word that no deadline is to wait for the watcher of this folder. */
   public record SkipWatcher(String folder) implements Request<Boolean> {}

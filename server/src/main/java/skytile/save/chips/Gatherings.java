@@ -213,7 +213,10 @@ final class Gatherings {
     // An offer stays until the next is here, for the sake of other senders if that never comes.
     if (word.exposureId().isEmpty()) {
       ChipOffer latest = word.latest();
-      dropOffers(it -> it.watcher() == latest.watcher() && it.number() < latest.number());
+      dropOffers(
+          it ->
+              it.watcher() == latest.watcher()
+                  && (word.isStopped() || it.number() < latest.number()));
     }
     dropOffers(it -> !watchers.knows(it.watcher()));
     review();

@@ -76,7 +76,8 @@ final class Piles {
     }
     return earlier.isCoverage
         && later.isCoverage
-        && (earlier.pile.coverage().outlines().isEmpty()
+        && ((earlier.pile.coverage().outlines().isEmpty()
+                && later.pile.coverage().outlines().isEmpty())
             || earlier.pile.sharesAnOutlineWith(later.pile));
   }
 

@@ -130,7 +130,8 @@ final class Watchers {
     own.spokeNanos = loop.nanoTime();
     own.awayAfter = Optional.empty();
     own.isGivenUp = false;
-    own.isStopped |= word.isStopped();
+    // If its chips are not known, nothing can show that they come from elsewhere.
+    own.isStopped |= word.isStopped() && !(word.hadChips() && own.parts.isEmpty());
     if (word.latest().number() >= own.offer) {
       own.offer = word.latest().number();
       own.exposureId = word.exposureId();
@@ -282,10 +283,10 @@ final class Watchers {
     return known.containsKey(watcher);
   }
 
-  /** Whether its watcher has replaced it, taken it back, or been replaced itself. */
+  /** Whether its watcher has replaced it, taken it back, been stopped, or been replaced itself. */
   boolean isWithdrawn(ChipOffer offer) {
     Known own = known.get(offer.watcher());
-    return own == null || own.offer != offer.number();
+    return own == null || own.isStopped || own.offer != offer.number();
   }
 
   /**

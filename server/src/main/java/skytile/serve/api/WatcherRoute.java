@@ -27,7 +27,8 @@ final class WatcherRoute {
 
   static Route of(ClusterLedger ledger) {
     return Route.of("POST", "/v1/watchers", call -> attend(call, ledger))
-        .taking("offer", "exposureId", "folder", "answers", "withheld", "stopped", "origin")
+        .taking(
+            "offer", "exposureId", "folder", "answers", "withheld", "stopped", "origin", "hadChips")
         .needing(Route.Access.INGEST);
   }
 
@@ -56,7 +57,8 @@ final class WatcherRoute {
             query.text("answers").map(list -> numbers("answers", list)).orElse(List.of()),
             query.whole("withheld", 0, Integer.MAX_VALUE).orElse(0L),
             query.flag("stopped").orElse(false),
-            StringUtils.left(query.text("origin").orElse(""), MAX_FOLDER_CHARS));
+            StringUtils.left(query.text("origin").orElse(""), MAX_FOLDER_CHARS),
+            query.flag("hadChips").orElse(false));
     requireTheirSay(ledger);
     RollCalls answer = Call.await(ledger.askLeader(word));
     List<?> gathering =
