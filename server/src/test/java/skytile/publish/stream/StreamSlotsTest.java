@@ -22,6 +22,7 @@ import skytile.limit.Origin;
 import skytile.limit.StreamLimits;
 import skytile.owner.StreamPart;
 import skytile.publish.range.Selection;
+import skytile.world.KnownBug;
 import skytile.world.Unavailable;
 
 class StreamSlotsTest {
@@ -88,6 +89,20 @@ class StreamSlotsTest {
     crowd.getLast().ask();
     assertThat(List.of(other, crowd.getFirst(), crowd.getLast())).allMatch(it -> it.isReading);
     assertThat(crowd.get(1).isReading).isFalse();
+  }
+
+  @Test
+  @KnownBug(value = "kafka-gets-no-turn-among-http-replays", fails = "has had a turn")
+  void aConsumerHasItsTurnAmongReplaysThatTakeNone() {
+    for (int each = 0; each < limits.replays(); each++) {
+      slots.enter(ALL, true, Holder.pinned(new Origin("replay " + each, "")));
+    }
+    var consumer = new Consumer("consumer");
+    for (int second = 0; second < 60; second++, nanos += 1_000_000_000) {
+      consumer.ask();
+    }
+
+    assertThat(consumer.isReading).as("has had a turn").isTrue();
   }
 
   private final class Consumer implements Holder {
