@@ -31,6 +31,7 @@ import skytile.save.ledger.DeclarationService.Declare;
 import skytile.save.ledger.Skips;
 import skytile.serve.api.DeclarationKind;
 import skytile.simulation.Site.Machine;
+import skytile.world.KnownBug;
 
 /** The leader's side of a deadline, with workers that send a chip each. */
 class DeadlineSimulationTest {
@@ -411,6 +412,27 @@ class DeadlineSimulationTest {
     List<Object> turns = new ArrayList<>();
     answerUntil(new ChipOffer(8, 0), () -> turns.add(0) && turns.size() > 18);
     assertThat(others.answer).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "watcher-once-started-twice-is-never-replaced", fails = "after the restart")
+  void aNewRunSpeaksForOneWhoseTwinWasStoppedLongAgo() {
+    start(1, 2, 1);
+    for (int turn = 0; turn < 5; turn++) {
+      attend(List.of());
+      tell(new Attend(new ChipOffer(8, 0), Optional.empty(), FOLDER, List.of(), 0, false, origin));
+      rest(1000);
+    }
+    tell(new Attend(new ChipOffer(8, 1), Optional.empty(), FOLDER, List.of(), 0, true, origin));
+    for (int turn = 0; turn < 30; turn++) {
+      attend(List.of());
+      rest(1000);
+    }
+    ChipWorker others = sending(1);
+    rest(30_000);
+    List<Object> turns = new ArrayList<>();
+    answerUntil(new ChipOffer(9, 0), () -> turns.add(0) && turns.size() > 18);
+    assertThat(others.answer).as("after the restart").isPresent();
   }
 
   private void replaceLeader(boolean withAllOthers) {

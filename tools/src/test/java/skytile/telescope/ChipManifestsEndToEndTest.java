@@ -585,6 +585,24 @@ class ChipManifestsEndToEndTest {
     assertThat(again.join()).as("the chips that are sent again").isInstanceOf(Outcome.Saved.class);
   }
 
+  @Test
+  @KnownBug(value = "late-chip-spoils-a-receiptless-join", fails = "the chips with the receipt")
+  void theyDoSoBesideAChipThatCameTooLate() throws Exception {
+    succeeds("camera", "--chips=0-3", "--deadline=0.1", "--dir", home);
+    succeeds("backup", dir.resolve("backup"), "--dir", home);
+    Optional<String> receipt =
+        ((Outcome.Saved) sendElsewhere(1, Optional.empty(), 0, 1, 2).join()).receipt();
+    restoreTheBackup();
+    CompletableFuture<Outcome> resent = sendElsewhere(1, receipt, 0, 1);
+    Await.until("they wait", () -> hasWaited(1, 0));
+    var _ = sendElsewhere(1, Optional.empty(), 3);
+    Await.until(
+        "the late chip has joined",
+        () -> client.status().json().path("waiting").path(0).path("chips").asText().equals("2"));
+    var _ = sendElsewhere(1, Optional.empty(), 2);
+    assertThat(resent.join()).as("the chips with the receipt").isInstanceOf(Outcome.Saved.class);
+  }
+
   private void promoteAMirrorThatKnowsAWatcher() throws Exception {
     int port = cluster.local().urls().getFirst().getPort();
     try (TestMirror mirror = new TestMirror(dir.resolve("mirror"))) {
