@@ -6,17 +6,22 @@ Each file says how a bug was found, its cause, its fix and its test. [Some cause
 
 These are [the known issues](../../README.md#known-issues).
 
+- [restore-forgets-a-watcher-that-is-away](restore-forgets-a-watcher-that-is-away.md)
 - [second-coverage-is-not-awaited](second-coverage-is-not-awaited.md)
 - [plain-contradictions-still-pass](plain-contradictions-still-pass.md)
 - [javascript-client-commits-past-the-end](javascript-client-commits-past-the-end.md)
 - [old-mirror-gives-a-timeline-other-offsets](old-mirror-gives-a-timeline-other-offsets.md)
 - [refused-consumer-is-told-a-wrong-end](refused-consumer-is-told-a-wrong-end.md)
+- [only-the-coverage-has-the-receipt](only-the-coverage-has-the-receipt.md)
+- [late-chip-spoils-a-receiptless-join](late-chip-spoils-a-receiptless-join.md)
+- [watcher-once-started-twice-is-never-replaced](watcher-once-started-twice-is-never-replaced.md)
 - [stranger-moves-an-anonymous-group](stranger-moves-an-anonymous-group.md)
 - [backlog-reaches-many-subscribers-late](backlog-reaches-many-subscribers-late.md)
 - [stock-consumer-waits-for-a-frozen-node](stock-consumer-waits-for-a-frozen-node.md)
 - [round-robin-member-waits-for-a-frozen-node](round-robin-member-waits-for-a-frozen-node.md)
 - [refused-fetch-sends-kafka-python-to-the-frozen-node](refused-fetch-sends-kafka-python-to-the-frozen-node.md)
 - [consumer-cut-from-a-live-node-waits](consumer-cut-from-a-live-node-waits.md)
+- [kafka-gets-no-turn-among-http-replays](kafka-gets-no-turn-among-http-replays.md)
 - [flooding-group-delays-the-others](flooding-group-delays-the-others.md)
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)
 - [old-mirror-refuses-a-pinned-digest](old-mirror-refuses-a-pinned-digest.md)
@@ -759,6 +764,11 @@ Each file says why no fix can go further.
 
 ### The watcher and `ingest`
 
+- [empty-coverage-counts-only-if-last](empty-coverage-counts-only-if-last.md)
+- [foretold-coverage-is-not-awaited](foretold-coverage-is-not-awaited.md)
+- [old-watcher-mixes-an-own-flux-within-an-exposure](old-watcher-mixes-an-own-flux-within-an-exposure.md)
+- [sigterm-races-an-offer](sigterm-races-an-offer.md)
+- [stopped-watcher-had-none-after-a-restore](stopped-watcher-had-none-after-a-restore.md)
 - [cut-off-watcher-counts-as-dead](cut-off-watcher-counts-as-dead.md)
 - [live-watcher-replaces-its-namesake](live-watcher-replaces-its-namesake.md)
 - [one-extra-coverage-stops-every-later-exposure](one-extra-coverage-stops-every-later-exposure.md)

@@ -62,7 +62,7 @@ def test_one_night_into_parquet_crosses_a_change_of_recipe(upgraded, tmp_path):
 
 @pytest.mark.parametrize(
     ("version", "last"),
-    [(2, 1037), (3, 1047), (4, 1054), (5, 1047), (6, 1044), (7, 1047), (8, 1047)],
+    [(2, 1037), (3, 1047), (4, 1054), (5, 1047), (6, 1044), (7, 1047), (8, 1048)],
 )
 def test_each_formats_position_goes_on_in_its_restored_backup(tmp_path, version, last):
     """Each fixture's reader stopped with the last exposure's fifth alert in hand."""

@@ -14,18 +14,18 @@ class FormatEightTest extends DeclaredSurveyChecks {
     super(
         new Fixture(
             "format-8.zip",
-            "b5c1974c-4a0f-432f-8105-3c43b468ea6e",
-            1047,
-            "da97fc7f9b3ff58063061a0fd7410843919fa17eb82af00d56a8319b31965c32",
+            "f89f6c8c-3221-45a7-88c8-4120516622c3",
+            1048,
+            "8428d54320bfc1e0acaad3b7548c074c0697c080eabec9d1a3f4c40d9b569d1d",
             true),
         Map.of(
             "alerts",
-            "5de657c89c7f3ce7aac31c15bd792614c98372153a26e818545e487098157476",
+            "a1a00dcfaf914bc060d75427b069f5bc2cd10a45652fe4aef7d45577df14fc92",
             "hosted",
-            "72092d032c03611a23dcf140c840a800203e1e6dfdd7f84b48c89d868acde878",
+            "a27f38aa24066900caf8a170cc05da78f25efa77a53a5085be5ad798ede8d069",
             "risen",
-            "de995b17ab1a1186fc457cccb5d7cfe7495470b93ac9a9ad4f42b11ca28d0ab9"),
-        "539366e841a873d8-3b8b8308e800012.0000000000000000-0");
+            "ed8eb7c3fb6e5cd16e6a6f1690afc45b12fe50b48c3c2ddbf156df31210cf1e4"),
+        "2402041e2dca5d6d-3b8bccc56000012.0000000000000000-0");
   }
 
   @Override
