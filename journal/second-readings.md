@@ -60,3 +60,7 @@ They changed with [the fix](bugs/cut-off-watcher-counts-as-dead.md) of a watcher
 | 50 copies of older scripts | **Mostly settled:** [the project's tests](tests-for-outdated-scripts.md#the-check-on-release-5) were seen to fail for 43, and for the four that passed without reaching their case. Seven were not reached, and no copy was seen to fail |
 | `RecipeRestoreEndToEndTest` | Settled: it again sees `resend` fail once its patience is over |
 | `test_own_columns` | Settled now. It had got back only the log's warning, and now also reads `alerts` while the other topic waits. That was not seen to fail |
+
+## Changed after this reading
+
+`LossSimulationTest.norDoesOneThatAlsoFoundsNewLogsOnBackups` failed once other fixes had shifted the simulation's draws. No promise broke: none of its eight seeds ordered a bundle again, which it demands of some seed, and which 2 of 24 do. It now runs those eight and forty more. Nobody else has read that change.

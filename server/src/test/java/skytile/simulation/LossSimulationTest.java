@@ -18,10 +18,11 @@ class LossSimulationTest {
     run(SEEDS, false, EnumSet.complementOf(EnumSet.of(Met.RESTORE)));
   }
 
+  /** Only about one seed in twelve orders a bundle again. */
   @Test
   void norDoesOneThatAlsoFoundsNewLogsOnBackups() {
     run(
-        8,
+        48,
         true,
         EnumSet.of(Met.RESTORE, Met.CUT, Met.UPLOAD_AWAITED_REOPEN, Met.BUNDLE_ORDERED_AGAIN));
   }
