@@ -18,6 +18,7 @@ These are [the known issues](../../README.md#known-issues).
 - [stranger-moves-an-anonymous-group](stranger-moves-an-anonymous-group.md)
 - [backlog-reaches-many-subscribers-late](backlog-reaches-many-subscribers-late.md)
 - [stock-consumer-waits-for-a-frozen-node](stock-consumer-waits-for-a-frozen-node.md)
+- [java-consumer-sometimes-waits-for-a-frozen-node](java-consumer-sometimes-waits-for-a-frozen-node.md)
 - [round-robin-member-waits-for-a-frozen-node](round-robin-member-waits-for-a-frozen-node.md)
 - [refused-fetch-sends-kafka-python-to-the-frozen-node](refused-fetch-sends-kafka-python-to-the-frozen-node.md)
 - [consumer-cut-from-a-live-node-waits](consumer-cut-from-a-live-node-waits.md)
