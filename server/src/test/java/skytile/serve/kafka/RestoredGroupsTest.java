@@ -268,8 +268,7 @@ class RestoredGroupsTest {
 
   @Test
   void aConsumerWhoseNodeDiesAfterTheRefusalSkipsNothing() throws Exception {
-    refuseAFetch();
-    fronts.kill(0);
+    fronts.kill(refuseAFetch());
 
     assertAsksForTheEndAndGetsAll(fronts);
   }
@@ -313,8 +312,11 @@ class RestoredGroupsTest {
     }
   }
 
-  /** The client's first half is played by hand, so that its node can fail at just that moment. */
-  private void refuseAFetch() throws Exception {
+  /**
+   * The client's first half is played by hand, so that its node, which this gives, can fail at just
+   * that moment.
+   */
+  private int refuseAFetch() throws Exception {
     expose(4);
     survey.forkAfter(3);
     expose(2);
@@ -323,7 +325,12 @@ class RestoredGroupsTest {
         new FetchTopic()
             .setTopic("alerts")
             .setPartitions(List.of(new FetchPartition().setFetchOffset(offset)));
-    try (var first = new RawKafkaClient(fronts.port(0))) {
+    int node;
+    try (var admin = fronts.admin(Map.of())) {
+      var described = admin.describeTopics(List.of("alerts")).allTopicNames().get();
+      node = described.get("alerts").partitions().getFirst().leader().id();
+    }
+    try (var first = new RawKafkaClient(fronts.port(node))) {
       var fetch = new FetchRequestData().setTopics(List.of(topic));
       Await.until(
           "the refusal",
@@ -337,6 +344,7 @@ class RestoredGroupsTest {
                       .errorCode()
                   == Errors.OFFSET_OUT_OF_RANGE.code());
     }
+    return node;
   }
 
   private void assertAsksForTheEndAndGetsAll(TestFronts nodes) throws Exception {
